@@ -116,7 +116,9 @@ pub(crate) async fn upgrade(stream: TcpStream, request: impl IntoClientRequest +
     let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER);
     match client_async_with_config(request, stream, Some(config)).await {
         Ok((socket, _)) => Ok(socket),
-        Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => Err(Error::BadToken),
+        Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => {
+            Err(Error::BadToken)
+        }
         Err(error) => Err(lost(error)),
     }
 }

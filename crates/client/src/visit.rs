@@ -81,7 +81,14 @@ impl Visit {
         let visit = {
             let (remembered, invite) = (self.remembered(), self.invite.to_string());
             let (last_login, memory) = (remembered.last_login, remembered.memory.clone());
-            ToDoor::DoorVisit { player: self.key.id(), loan: self.lend(lent_to).into(), invite, name: self.name.clone(), last_login, memory }
+            ToDoor::DoorVisit {
+                player: self.key.id(),
+                loan: self.lend(lent_to).into(),
+                invite,
+                name: self.name.clone(),
+                last_login,
+                memory,
+            }
         };
         say(&mut socket, &visit).await?;
         let ((requests, outgoing), (incoming, mut replies)) = (mpsc::channel(1), mpsc::unbounded_channel());
@@ -92,7 +99,9 @@ impl Visit {
                 let _ = incoming.send(Err(error));
             }
         });
-        let send = async |requests: mpsc::Sender<Message>, message| requests.send(message).await.map(|()| requests).map_err(lost);
+        let send = async |requests: mpsc::Sender<Message>, message| {
+            requests.send(message).await.map(|()| requests).map_err(lost)
+        };
         let replies = futures_util::stream::poll_fn(move |context| replies.poll_recv(context));
         Connection::over(Box::pin(futures_util::sink::unfold(requests, send)), Box::pin(replies)).await
     }
@@ -161,9 +170,12 @@ impl Visit {
         let mut remembered = self.remembered();
         match message {
             FromDoor::DoorAsks { questions } => {
-                remembered.last_login = questions.iter().filter_map(|(_, it)| it.login()).fold(remembered.last_login, u32::max);
+                remembered.last_login =
+                    questions.iter().filter_map(|(_, it)| it.login()).fold(remembered.last_login, u32::max);
                 let answer = |question: &wire::Question| question.answer(&self.key).map(|it| Data(it.into()));
-                return Ok(Some(ToDoor::DoorAnswers { answers: questions.iter().map(|(id, it)| (*id, answer(it))).collect() }));
+                return Ok(Some(ToDoor::DoorAnswers {
+                    answers: questions.iter().map(|(id, it)| (*id, answer(it))).collect(),
+                }));
             }
             FromDoor::DoorMemory { memory } => remembered.memory = memory,
             FromDoor::DoorRefuses { why: DoorRefusal::Full, message } => return Err(Error::Lost(message)),

@@ -54,10 +54,20 @@ enum State {
     Udp,
     /// Something was sent at this time, and nothing has been heard since.
     Unanswered(Time),
-    Calling { door: Contact, since: Time },
+    Calling {
+        door: Contact,
+        since: Time,
+    },
     /// Between calls.
-    Resting { until: Time },
-    Carried { door: Contact, heard: Time, udp_answers: u8, awaits_udp: bool },
+    Resting {
+        until: Time,
+    },
+    Carried {
+        door: Contact,
+        heard: Time,
+        udp_answers: u8,
+        awaits_udp: bool,
+    },
 }
 
 impl Carrier {

@@ -33,7 +33,8 @@ async fn main() {
         let (invite, at) = (world.client(0).invite().await.unwrap(), format!("{}:7480", world.ip(door)));
         world.add(&["join", &invite, "--door", &format!("http://{at}"), "--door-listen", &at]).await;
     }
-    let link = eventually("a link", async || world.cli(PEERS, &["invite", "--link"]).await.out.parse::<Invite>().ok()).await;
+    let link =
+        eventually("a link", async || world.cli(PEERS, &["invite", "--link"]).await.out.parse::<Invite>().ok()).await;
     let (door, islands) = (world.pid(PEERS), count.div_ceil(TO_AN_ISLAND));
     let visitors = join_all((0..count).map(|number| arrive(&link, number, islands))).await;
     report("first login", visitors.iter().map(|(_, took)| *took));
@@ -46,7 +47,11 @@ async fn main() {
     let (failed, bytes) = played.iter().fold((0, 0), |sums, (_, failed, bytes)| (sums.0 + failed, sums.1 + bytes));
     let megabytes_an_hour = bytes as f64 / 1e6 / f64::from(count) * 3600.0 / SPAN.as_secs_f64();
     println!("{failed} actions refused or unknown; {megabytes_an_hour:.1} MB of replies an hour for each visitor");
-    println!("{count} visitors take {cores:.2} cores and {} MB: {:.0} visitors a core", memory_mb(door), f64::from(count) / cores);
+    println!(
+        "{count} visitors take {cores:.2} cores and {} MB: {:.0} visitors a core",
+        memory_mb(door),
+        f64::from(count) / cores
+    );
 
     kill_process(door, Signal::STOP).unwrap();
     let paused = Instant::now();
@@ -76,7 +81,14 @@ async fn play(client: &Client, seed: u64, islands: u32) -> (Vec<Duration>, usize
     while due < end {
         tokio::time::sleep_until(due.into()).await;
         let scene = client.scene().await;
-        let deeds = [(55, Deed::Walk), (75, Deed::Gather), (81, Deed::Craft), (85, Deed::Build), (90, Deed::Trade), (97, Deed::Say)];
+        let deeds = [
+            (55, Deed::Walk),
+            (75, Deed::Gather),
+            (81, Deed::Craft),
+            (85, Deed::Build),
+            (90, Deed::Trade),
+            (97, Deed::Say),
+        ];
         let lot = rng.u8(..100);
         let action = match deeds.into_iter().find(|(below, _)| lot < *below) {
             Some((_, deed)) => bot::choose(deed, client.player(), &scene.view, &scene.satchel, scene.tick, &[], rng),

@@ -81,7 +81,10 @@ impl Carriers {
 }
 
 /// For all TLS over TCP.
-#[expect(deprecated, reason = "the provider with a post-quantum key exchange would be a second library of cryptography beside ring")]
+#[expect(
+    deprecated,
+    reason = "the provider with a post-quantum key exchange would be a second library of cryptography beside ring"
+)]
 pub fn ciphers() -> rustls::crypto::CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
@@ -123,7 +126,8 @@ async fn upgrade(
     mail: &mpsc::Sender<Mail>,
 ) -> Result<()> {
     let longest = Some(MAX_DATAGRAM);
-    let config = WebSocketConfig::default().max_message_size(longest).max_frame_size(longest).read_buffer_size(READ_BUFFER);
+    let config =
+        WebSocketConfig::default().max_message_size(longest).max_frame_size(longest).read_buffer_size(READ_BUFFER);
     let address = format!("{url}{PATH}").replacen("http", "ws", 1);
     let (socket, _) = tokio_tungstenite::client_async_with_config(address, stream, Some(config)).await?;
     let (sink, stream) = socket.split();
@@ -135,7 +139,11 @@ async fn upgrade(
 }
 
 /// Until either end closes. All that waits shares one write.
-pub async fn send_all<M>(mut sink: impl Sink<M> + Unpin, mut queue: mpsc::Receiver<Vec<u8>>, mut wrap: impl FnMut(Vec<u8>) -> M) {
+pub async fn send_all<M>(
+    mut sink: impl Sink<M> + Unpin,
+    mut queue: mpsc::Receiver<Vec<u8>>,
+    mut wrap: impl FnMut(Vec<u8>) -> M,
+) {
     let mut datagrams = Vec::new();
     while queue.recv_many(&mut datagrams, QUEUE).await > 0 {
         for datagram in datagrams.drain(..) {

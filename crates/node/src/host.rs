@@ -242,7 +242,15 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     tokio::spawn(follow_the_network(udp.addr, addr, advertised.is_some(), invited_by, mail.clone()));
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, peer.sought_ancestor(), max_upload_kbit, &mail);
-    let keeper = door::Keeper { app, world, name: profile.name.clone(), contact: peer.contact(), udp: udp.addr, folder: folder.clone(), mail: mail.clone() };
+    let keeper = door::Keeper {
+        app,
+        world,
+        name: profile.name.clone(),
+        contact: peer.contact(),
+        udp: udp.addr,
+        folder: folder.clone(),
+        mail: mail.clone(),
+    };
     let (_door, carriers) = (door.map(|door| door.open(keeper)).transpose()?, Carriers::new(mail.clone()));
     let served = dir.to_owned();
     tokio::spawn(async move {

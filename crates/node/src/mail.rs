@@ -142,10 +142,7 @@ impl Outbox {
     pub fn with_room(json: Json, bytes: usize) -> (Self, mpsc::UnboundedReceiver<Queued>) {
         let (queue, replies) = mpsc::unbounded_channel();
         let (overflow, writer, unsent, last_word) = Default::default();
-        (
-            Self { json, queue, room: Arc::new(Semaphore::new(bytes)), overflow, writer, unsent, last_word },
-            replies,
-        )
+        (Self { json, queue, room: Arc::new(Semaphore::new(bytes)), overflow, writer, unsent, last_word }, replies)
     }
 
     /// It waits here until it is sent. Once one reply has not fitted, none is taken, so that the client never sees a gap.

@@ -37,6 +37,16 @@ struct Known {
     round_trip_ms: Option<u16>,
 }
 
+/// As if each had been heard at the start of the next run.
+pub(crate) fn record_of(doors: Vec<(Door, std::time::Duration)>) -> wire::Bytes {
+    let known = |(door, round_trip)| Known { door, heard: u32::MAX, round_trip_ms: Some(in_ms(round_trip)) };
+    encode(&Vec::from_iter(doors.into_iter().take(MAX_KNOWN).map(known)))
+}
+
+fn in_ms(span: std::time::Duration) -> u16 {
+    span.as_millis().try_into().unwrap_or(u16::MAX)
+}
+
 #[derive(Default)]
 pub(crate) struct Doors {
     pub own: Option<DoorUrl>,
@@ -49,6 +59,9 @@ impl Doors {
     pub fn load(env: &mut Env, record: Option<&wire::Bytes>, invited: &[Door]) -> Self {
         let known = record.and_then(|record| decode(record).ok()).unwrap_or_default();
         let mut doors = Self { known, ..Self::default() };
+        // The clock may have been set back.
+        let date = env.net.date().as_secs() as u32;
+        doors.known.iter_mut().for_each(|known| known.heard = known.heard.min(date));
         for door in invited {
             doors.learn(env, door.clone(), false);
         }
@@ -133,7 +146,7 @@ impl Doors {
         let old = old.map(|at| self.known.remove(at));
         door.is_trusted |= old.as_ref().is_some_and(|old| old.door.is_trusted && old.door.url == door.url);
         let is_news = old.as_ref().is_none_or(|old| old.door != door || old.heard == 0);
-        let round_trip_ms = net.links.rough_rtt(id).map(|rtt| rtt.as_millis().min(u16::MAX.into()) as u16);
+        let round_trip_ms = net.links.rough_rtt(id).map(in_ms);
         let heard = if is_first_hand { net.date().as_secs().max(1) as u32 } else { 0 };
         self.known.push(Known { door, heard, round_trip_ms });
         self.rank(net);

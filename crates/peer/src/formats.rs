@@ -115,8 +115,7 @@ fn random_command(
     rng: &mut Rng,
 ) -> Option<Command> {
     let (here, player, other) = (&cells[at], who.id(), &cells[usize::from(rng.u8(..3))]);
-    let (contact, login) =
-        (Contact::new(player, NOWHERE), Login::new(step as u32 / 300, [rng.u8(..2); 8]));
+    let (contact, login) = (Contact::new(player, NOWHERE), Login::new(step as u32 / 300, [rng.u8(..2); 8]));
     let token = here.session(player).map(|(token, _)| token);
     // Some ids come twice, or out of order.
     let (id, sail) = (ActionId(step / 8 + rng.u64(..4)), encode(&Action::Sail { cell: other.id() }));

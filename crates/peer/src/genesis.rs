@@ -62,6 +62,11 @@ pub fn providers_record(table: &wire::ProviderTable) -> (Key, Bytes) {
     (Record::Providers.key(), encode(table))
 }
 
+/// The record of the doors that a peer knows, the nearest first, each with its round trip.
+pub fn doors_record(doors: Vec<(wire::Door, std::time::Duration)>) -> (Key, Bytes) {
+    (Record::Doors.key(), crate::doors::record_of(doors))
+}
+
 /// The record of the latest order that a peer knows of.
 pub fn order_record(order: &wire::Order) -> (Key, Bytes) {
     (Record::Order.key(), encode(order))

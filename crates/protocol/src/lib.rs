@@ -276,7 +276,35 @@ impl<A> Request<A> {
     pub fn tag(&self) -> Option<Tag> {
         match *self {
             Self::Subscribe { .. } | Self::Act { .. } => None,
-            Self::Look { tag, .. } | Self::Audit { tag, .. } | Self::Peek { tag, .. } | Self::Mailbox { tag, .. } | Self::Post { tag, .. } | Self::Snapshot { tag, .. } | Self::Changes { tag, .. } | Self::Copy { tag, .. } | Self::Collect { tag, .. } | Self::Read { tag, .. } | Self::Status { tag, .. } | Self::Invite { tag, .. } | Self::Invitations { tag, .. } | Self::Withdraw { tag, .. } | Self::WithdrawLong { tag, .. } | Self::Expel { tag, .. } | Self::Vouch { tag, .. } | Self::Forecast { tag, .. } | Self::Moderate { tag, .. } | Self::Report { tag, .. } | Self::Inbox { tag, .. } | Self::Resolve { tag, .. } | Self::Locate { tag, .. } | Self::Intervene { tag, .. } | Self::DrawKey { tag, .. } | Self::Order { tag, .. } | Self::Publish { tag, .. } | Self::Tables { tag, .. } | Self::Overview { tag, .. } => Some(tag),
+            Self::Look { tag, .. }
+            | Self::Audit { tag, .. }
+            | Self::Peek { tag, .. }
+            | Self::Mailbox { tag, .. }
+            | Self::Post { tag, .. }
+            | Self::Snapshot { tag, .. }
+            | Self::Changes { tag, .. }
+            | Self::Copy { tag, .. }
+            | Self::Collect { tag, .. }
+            | Self::Read { tag, .. }
+            | Self::Status { tag, .. }
+            | Self::Invite { tag, .. }
+            | Self::Invitations { tag, .. }
+            | Self::Withdraw { tag, .. }
+            | Self::WithdrawLong { tag, .. }
+            | Self::Expel { tag, .. }
+            | Self::Vouch { tag, .. }
+            | Self::Forecast { tag, .. }
+            | Self::Moderate { tag, .. }
+            | Self::Report { tag, .. }
+            | Self::Inbox { tag, .. }
+            | Self::Resolve { tag, .. }
+            | Self::Locate { tag, .. }
+            | Self::Intervene { tag, .. }
+            | Self::DrawKey { tag, .. }
+            | Self::Order { tag, .. }
+            | Self::Publish { tag, .. }
+            | Self::Tables { tag, .. }
+            | Self::Overview { tag, .. } => Some(tag),
         }
     }
 }

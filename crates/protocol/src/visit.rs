@@ -24,10 +24,17 @@ pub enum FromDoor {
         doors: Vec<String>,
     },
     /// It then hangs up.
-    DoorRefuses { why: DoorRefusal, message: String },
-    DoorAsks { questions: Vec<(Hash, Question)> },
+    DoorRefuses {
+        why: DoorRefusal,
+        message: String,
+    },
+    DoorAsks {
+        questions: Vec<(Hash, Question)>,
+    },
     /// For the page to bring along next time.
-    DoorMemory { memory: Data },
+    DoorMemory {
+        memory: Data,
+    },
     /// After a second in which it has said nothing else.
     DoorPulse,
 }
@@ -59,9 +66,13 @@ pub enum ToDoor {
         #[serde(default)]
         memory: Data,
     },
-    DoorRenew { loan: SignedLoan },
+    DoorRenew {
+        loan: SignedLoan,
+    },
     /// Null for what cannot be done.
-    DoorAnswers { answers: Vec<(Hash, Option<Data>)> },
+    DoorAnswers {
+        answers: Vec<(Hash, Option<Data>)>,
+    },
     DoorPulse,
 }
 

@@ -3,11 +3,12 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
 use crate::codec::hex_bytes;
+use crate::signing_key::SigningKey;
 use crate::{Hash, Lender, Loan};
 
 /// A peer's public key.
@@ -115,7 +116,7 @@ pub struct Identity(pub(crate) SigningKey, Option<Shortcut>, pub(crate) Option<A
 
 impl Identity {
     pub fn from_secret(secret: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&secret), None, None)
+        Self(SigningKey::new(secret), None, None)
     }
 
     /// This key, standing in for the player's. `None` unless the player has lent that to it.
@@ -145,7 +146,7 @@ impl Identity {
     }
 
     pub fn secret(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.0.secret
     }
 
     pub fn id(&self) -> PeerId {
@@ -153,7 +154,7 @@ impl Identity {
     }
 
     fn own_key(&self) -> PeerId {
-        PeerId(self.0.verifying_key().to_bytes())
+        PeerId(self.0.public.to_bytes())
     }
 
     /// Signs `message`. The signature is good for no other `purpose`. A borrower can only [attempt](Self::attempt) it.
@@ -186,7 +187,7 @@ impl Identity {
             return Some(PairKey(bind(purpose, pair.as_flattened())));
         }
         let other = VerifyingKey::from_bytes(&other.0).ok().filter(|it| !it.is_weak())?;
-        Some(PairKey(bind(purpose, other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).as_bytes())))
+        Some(PairKey(bind(purpose, other.to_montgomery().mul_clamped(self.0.scalar()).as_bytes())))
     }
 }
 

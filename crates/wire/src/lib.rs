@@ -26,6 +26,7 @@ mod providers;
 mod seal;
 mod secret_key;
 mod secrets;
+mod signing_key;
 mod text;
 mod time;
 mod versions;

@@ -94,7 +94,10 @@ enum Answer {
 
 impl Lender {
     pub(crate) fn new(player: PlayerId, loan: Loan) -> Self {
-        Self { player, dealings: Mutex::new(Dealings { loan, answers: Map::default(), unasked: Vec::new(), misses: 0 }) }
+        Self {
+            player,
+            dealings: Mutex::new(Dealings { loan, answers: Map::default(), unasked: Vec::new(), misses: 0 }),
+        }
     }
 
     fn dealings(&self) -> MutexGuard<'_, Dealings> {
@@ -182,7 +185,8 @@ mod tests {
     fn a_borrower_signs_and_seals_as_the_player_only_once_the_player_has_answered() {
         let [ada, bo] = [1, 3].map(|byte| Identity::from_secret([byte; 32]));
         let door = lend(&ada);
-        let work = |me: &Identity| (me.sign("driftmoor mail", b"hi"), Seal::between(me, bo.id()).unwrap().close(b"1", b"hi"));
+        let work =
+            |me: &Identity| (me.sign("driftmoor mail", b"hi"), Seal::between(me, bo.id()).unwrap().close(b"1", b"hi"));
         assert_eq!([door.attempt(|| work(&door)), door.attempt(|| work(&door))], [None, None]);
         let (lender, questions) = (door.lender().unwrap(), door.lender().unwrap().take_questions());
         assert_eq!(questions.len(), 2);

@@ -18,9 +18,15 @@ const TAG: usize = 16;
 pub struct Seal(Keys);
 
 enum Keys {
-    Own { cipher: SalsaBox, nonce_key: [u8; 32] },
+    Own {
+        cipher: SalsaBox,
+        nonce_key: [u8; 32],
+    },
     /// The visitor's browser does the work, so its door learns no key.
-    Borrowed { lender: Arc<Lender>, other: PlayerId },
+    Borrowed {
+        lender: Arc<Lender>,
+        other: PlayerId,
+    },
 }
 
 impl Seal {
@@ -35,7 +41,7 @@ impl Seal {
         }
         let theirs = PublicKey::from_bytes(theirs.to_montgomery().to_bytes());
         Some(Self(Keys::Own {
-            cipher: SalsaBox::new(&theirs, &SecretKey::from_bytes(me.0.to_scalar_bytes())),
+            cipher: SalsaBox::new(&theirs, &SecretKey::from_bytes(me.0.scalar())),
             nonce_key: blake3::derive_key("driftmoor seal nonce", [me.secret(), other.0].as_flattened()),
         }))
     }
@@ -48,9 +54,9 @@ impl Seal {
                 let nonce = &hash.as_bytes()[..NONCE];
                 [nonce, &cipher.encrypt(nonce.into(), plain).expect("a vector has room for the tag")].concat()
             }
-            Keys::Borrowed { lender, other } => {
-                lender.ask(Question::Seal { other: *other, context: data(context), plain: data(plain) }).unwrap_or_default()
-            }
+            Keys::Borrowed { lender, other } => lender
+                .ask(Question::Seal { other: *other, context: data(context), plain: data(plain) })
+                .unwrap_or_default(),
         }
     }
 

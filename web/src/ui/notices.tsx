@@ -11,7 +11,9 @@ import type { Props } from "./parts";
 import { awaited, useStatus } from "./status";
 import { SuccessorNotice } from "./successors";
 
-const NO_PEER = "Your own peer is not answering. This page carries on by itself once the peer is running again.";
+const NO_PEER = document.body.classList.contains("visiting")
+  ? "Your door is not answering. This page carries on by itself, through another door if there is one."
+  : "Your own peer is not answering. This page carries on by itself once the peer is running again.";
 const WAY_IN = "Each start has a new address: press Play in the launcher, or open the one that your peer printed.";
 const MOVED_ON =
   "Your peer has gone on to a successor world. Press Play in the launcher, or open the address that your peer printed.";

@@ -2,7 +2,7 @@
 
 import { Key } from "./key";
 
-const MOST_WORKERS = 8;
+const MOST_WORKERS = 4;
 
 export async function drawKey(isGuarded: boolean): Promise<Key> {
   if (!isGuarded) return new Key(crypto.getRandomValues(new Uint8Array(32)));

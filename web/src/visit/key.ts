@@ -6,24 +6,21 @@ import { ed25519, x25519 } from "@noble/curves/ed25519.js";
 import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { base32nopad } from "@scure/base";
+import { hasCostWork, SigningKey } from "./stepping";
 
 const PREFIX = "DRIFTMOOR-SECRET-KEY-";
 const [SECRET, CHECKSUM, NONCE] = [32, 3, 24];
 /** The secret and its checksum, in base 32. */
 const DIGITS = 56;
 
-/** Whether a guarded world admits it. One key in 65,536 will do. */
-export function hasCostWork(publicKey: Uint8Array): boolean {
-  const hash = blake3(publicKey);
-  return hash[30] === 0 && hash[31] === 0;
-}
-
 export class Key {
   /** The public half, in hex. */
   readonly player: string;
+  private readonly signer: SigningKey;
 
   constructor(private readonly secret: Uint8Array) {
-    this.player = bytesToHex(ed25519.getPublicKey(secret));
+    this.signer = new SigningKey(secret);
+    this.player = bytesToHex(this.signer.publicKey);
   }
 
   /** From whatever was pasted. It throws an error that a player can read. */
@@ -43,11 +40,11 @@ export class Key {
   }
 
   get hasCostWork(): boolean {
-    return hasCostWork(hexToBytes(this.player));
+    return hasCostWork(this.signer.publicKey);
   }
 
   sign(purpose: string, message: Uint8Array): Uint8Array {
-    return ed25519.sign(blake3(concatBytes(utf8ToBytes(purpose), Uint8Array.of(0), message)), this.secret);
+    return this.signer.sign(blake3(concatBytes(utf8ToBytes(purpose), Uint8Array.of(0), message)));
   }
 
   seal(other: string, context: Uint8Array, plain: Uint8Array): Uint8Array {
@@ -66,9 +63,9 @@ export class Key {
   /** NaCl's `crypto_box_beforenm`. */
   private sharedWith(other: string): Uint8Array {
     if (!this.shared.has(other)) {
-      const { toMontgomery, toMontgomerySecret } = ed25519.utils;
+      const { toMontgomery } = ed25519.utils;
       const [point, key] = [
-        x25519.getSharedSecret(toMontgomerySecret(this.secret), toMontgomery(hexToBytes(other))),
+        x25519.getSharedSecret(this.signer.scalar, toMontgomery(hexToBytes(other))),
         new Uint32Array(8),
       ];
       hsalsa(u32(utf8ToBytes("expand 32-byte k")), u32(point), new Uint32Array(4), key);

@@ -202,19 +202,53 @@ pub struct Tape {
 pub(crate) enum ClientFact {
     Life(Life),
     AtHomeIn(Range<u32>),
-    Acted { id: ActionId, due: At, action: Box<Action>, timed: bool },
-    Unsent { crossing: bool },
+    Acted {
+        id: ActionId,
+        due: At,
+        action: Box<Action>,
+        timed: bool,
+    },
+    Unsent {
+        crossing: bool,
+    },
     Subscribed,
-    Looked { tag: api::Tag },
-    Answered { id: ActionId, outcome: Outcome },
+    Looked {
+        tag: api::Tag,
+    },
+    Answered {
+        id: ActionId,
+        outcome: Outcome,
+    },
     Viewed(Box<Scene>),
-    Shown { tag: api::Tag, scene: Box<Scene> },
+    Shown {
+        tag: api::Tag,
+        scene: Box<Scene>,
+    },
     Resumed(Position),
-    Events { cell: CellId, tick: Tick, events: Arc<[Committed]> },
-    Marked { cell: CellId, stale: bool },
+    Events {
+        cell: CellId,
+        tick: Tick,
+        events: Arc<[Committed]>,
+    },
+    Marked {
+        cell: CellId,
+        stale: bool,
+    },
     Waiting,
     ToldTooOld,
     Lying(bool),
+    Comes(Way),
+    /// False when its door vanishes, and true when it can act again.
+    HasADoor(bool),
+}
+
+/// How a player reaches the world.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Way {
+    #[default]
+    Native,
+    Visitor,
+    Blocked,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

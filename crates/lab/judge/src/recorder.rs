@@ -8,7 +8,7 @@ use peer::Note;
 use rules::Action;
 use wire::{CellId, Data, PeerId, Time};
 
-use crate::fact::{ClientFact, HostFact, Life, Replica, Tape, Usage};
+use crate::fact::{ClientFact, HostFact, Life, Replica, Tape, Usage, Way};
 use crate::hosts::Nat;
 
 /// Records one key's client, process and disk, across all its restarts. Calls must come in the order of their times.
@@ -19,6 +19,7 @@ pub struct Recorder {
     /// Until they have been recorded, at the first start.
     band: Option<Range<u32>>,
     nat: Option<Nat>,
+    way: Way,
     is_lying: bool,
 }
 
@@ -29,6 +30,7 @@ impl Recorder {
             has_player: true,
             band: None,
             nat: None,
+            way: Way::Native,
             is_lying: false,
         }
     }
@@ -45,7 +47,17 @@ impl Recorder {
 
     /// Otherwise it is open.
     pub fn behind(self, nat: Nat) -> Self {
-        Self { nat: Some(nat), ..self }
+        Self { nat: Some(nat), way: if nat == Nat::Blocked { Way::Blocked } else { self.way }, ..self }
+    }
+
+    /// For a player who has no peer, and so is no host.
+    pub fn of_a_visitor(self) -> Self {
+        Self { way: Way::Visitor, ..self }
+    }
+
+    /// A visitor's door has vanished, or the visitor can act again.
+    pub fn has_a_door(&mut self, now: Time, has_one: bool) {
+        self.client(now, ClientFact::HasADoor(has_one));
     }
 
     /// The facts since the last call, if there are any.
@@ -90,6 +102,9 @@ impl Recorder {
         if self.has_player {
             if let Some(band) = self.band.take() {
                 self.client(now, ClientFact::AtHomeIn(band));
+            }
+            if self.way != Way::Native && life == Life::Started {
+                self.client(now, ClientFact::Comes(self.way));
             }
             self.client(now, ClientFact::Life(life));
         }
@@ -170,7 +185,9 @@ impl Recorder {
     }
 
     fn host(&mut self, now: Time, fact: HostFact) {
-        self.tape.host.push((now.into(), fact));
+        if self.way != Way::Visitor {
+            self.tape.host.push((now.into(), fact));
+        }
     }
 }
 

@@ -51,11 +51,24 @@ pub(crate) enum Measure {
     Log,
     Contacts,
     CrowdHostSessions,
+    SeenNatively,
+    SeenWithVisitor,
+    SeenWithBlocked,
+    DoorSwitch,
 }
 
 impl Measure {
     pub fn is_of_sightings(self) -> bool {
         matches!(self, Self::Seen(_) | Self::SeenByAll | Self::SeenByBystander | Self::SeenByAnother | Self::SeenAtHome)
+            || matches!(self, Self::SeenNatively | Self::SeenWithVisitor | Self::SeenWithBlocked)
+    }
+
+    pub fn seen_by(way: crate::fact::Way) -> Self {
+        match way {
+            crate::fact::Way::Native => Self::SeenNatively,
+            crate::fact::Way::Visitor => Self::SeenWithVisitor,
+            crate::fact::Way::Blocked => Self::SeenWithBlocked,
+        }
     }
 }
 
@@ -244,7 +257,12 @@ impl Tally {
 
     /// The watchers of one action, who saw it at these `times`, share its weight.
     pub fn measure_sightings(&mut self, due: At, measure: Measure, times: impl Iterator<Item = At> + Clone) {
-        if let Some((step, weight)) = self.step(due).zip(WHOLE.checked_div(times.clone().count() as u64)) {
+        self.measure_some_sightings(due, measure, times.clone(), times.count());
+    }
+
+    /// The same for a part of an action's `all` sightings, which weighs as that part does.
+    pub fn measure_some_sightings(&mut self, due: At, measure: Measure, times: impl Iterator<Item = At>, all: usize) {
+        if let Some((step, weight)) = self.step(due).zip(WHOLE.checked_div(all as u64)) {
             let histogram = self.histogram(Span::Step(step), measure);
             times.for_each(|at| histogram.add_weighted(at.ms_since(due), weight));
         }

@@ -58,6 +58,11 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     }
     let lies = scenario.events.iter().any(|event| matches!(event.kind, stage::scenario::Kind::Lie { .. }));
     ensure!(!lies, "the real program cannot lie, so the event `lie` needs `sim`");
+    let mut nats =
+        scenario.peers.nat.iter().chain(scenario.peers.lines.iter().flat_map(|line| line.nat.iter().flatten()));
+    let needs_tcp =
+        scenario.peers.doors > 0.0 || nats.any(|&(share, nat)| share > 0.0 && nat == stage::scenario::Nat::Blocked);
+    ensure!(!needs_tcp, "the live network carries no TCP, so doors, visitors and `nat = \"blocked\"` need `sim`");
     let upgrades = scenario.events.iter().any(|event| matches!(event.kind, stage::scenario::Kind::Upgrade { .. }));
     for binary in [&options.binary].into_iter().chain(upgrades.then_some(&options.next_binary)) {
         ensure!(binary.is_file(), "there is no {}. Build it with `cargo build --release`", binary.display());

@@ -21,6 +21,9 @@ const NETWORKS: [u8; 2] = [10, 127];
 pub struct Addresses {
     seed: u64,
     shares: Vec<f64>,
+    first_door: u32,
+    /// The region of each.
+    doors: Vec<usize>,
 }
 
 impl Default for Addresses {
@@ -31,13 +34,23 @@ impl Default for Addresses {
 
 impl Addresses {
     pub fn new(scenario: &Scenario) -> Self {
-        Self { seed: scenario.seed, shares: scenario.network.regions.iter().map(|region| region.share).collect() }
+        let shares = scenario.network.regions.iter().map(|region| region.share).collect();
+        Self { seed: scenario.seed, shares, first_door: scenario.peers.online, doors: crate::doors::regions(scenario) }
+    }
+
+    /// Their numbers.
+    pub(crate) fn doors(&self) -> std::ops::Range<u32> {
+        self.first_door..self.first_door + self.doors.len() as u32
     }
 
     /// An index into the scenario's regions. It is the first draw of the peer's traits.
     pub(crate) fn draw_region(&self, peer: PeerNo) -> (usize, wire::Rng) {
         let mut rng = dice::rng(self.seed, "traits", &[peer.0.into()]);
-        (dice::weighted(&mut rng, self.shares.iter().copied()), rng)
+        let drawn = dice::weighted(&mut rng, self.shares.iter().copied());
+        (
+            peer.0.checked_sub(self.first_door).and_then(|door| self.doors.get(door as usize)).map_or(drawn, |it| *it),
+            rng,
+        )
     }
 
     /// The second byte of the peer's address, and the peer's number within that block.
@@ -86,7 +99,7 @@ mod tests {
     #[test]
     fn an_address_spells_its_peer_and_only_the_table_tells_its_region() {
         for regions in [1, 5, MAX_REGIONS] {
-            let addresses = Addresses { seed: 1, shares: vec![1.0; regions] };
+            let addresses = Addresses { seed: 1, shares: vec![1.0; regions], ..Addresses::default() };
             let (table, mut blocks) = (addresses.table(), vec![BTreeSet::new(); regions]);
             for peer in (0..10_000).map(PeerNo) {
                 let ((block, number), region) = (addresses.of(peer), addresses.draw_region(peer).0);

@@ -39,7 +39,8 @@ pub fn setup(scenario: &Scenario, name: &str, mode: Mode, replay: String) -> Set
 
 pub fn recorder(population: &Population, peer: PeerNo, id: PeerId) -> Recorder {
     let recorder = if population.is_always_on(peer) { Recorder::without_player(id) } else { Recorder::new(id) };
-    recorder.at_home_in(population.continent(peer).band.clone()).behind(population.traits(peer).nat)
+    let recorder = recorder.at_home_in(population.continent(peer).band.clone());
+    if population.is_visitor(peer) { recorder.of_a_visitor() } else { recorder.behind(population.traits(peer).nat) }
 }
 
 pub fn seeded(world: &StartingWorld) -> impl Iterator<Item = Happening> {

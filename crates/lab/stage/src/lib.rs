@@ -11,6 +11,7 @@ mod addresses;
 mod continents;
 pub mod dice;
 mod director;
+mod doors;
 pub mod judging;
 mod net;
 mod player;

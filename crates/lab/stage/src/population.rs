@@ -126,9 +126,9 @@ impl Population {
         &self.popularity
     }
 
-    /// The peers that make up the steady population at the start.
+    /// The peers that make up the steady population at the start, and the doors.
     pub fn first(&self) -> impl Iterator<Item = PeerNo> + use<> {
-        (0..self.scenario.peers.online).map(PeerNo)
+        (0..self.door_numbers().end).map(PeerNo)
     }
 
     /// Those of them that are running, with the world on their disks, when the run begins.
@@ -138,12 +138,12 @@ impl Population {
     }
 
     pub fn is_always_on(&self, peer: PeerNo) -> bool {
-        peer.0 < self.scenario.peers.always_on
+        peer.0 < self.scenario.peers.always_on || self.is_door(peer)
     }
 
     pub fn is_turned_away(&self, peer: PeerNo) -> bool {
-        let peers = &self.scenario.peers;
-        (peers.online..peers.online + peers.turned_away).contains(&peer.0)
+        let first = self.door_numbers().end;
+        (first..first + self.scenario.peers.turned_away).contains(&peer.0)
     }
 
     /// The invite that the founder hands to everybody, if this peer is to come by one. It names no contacts yet.
@@ -157,7 +157,7 @@ impl Population {
         match self.shared_invite(newcomer) {
             // No cell has heard of its code.
             _ if self.is_turned_away(newcomer) => Invite { code: Code([0; 12]), permit: None, ..own },
-            Some(shared) => Invite { cell: own.cell, contacts: own.contacts, ..shared },
+            Some(shared) => Invite { cell: own.cell, contacts: own.contacts, doors: own.doors, ..shared },
             None => own,
         }
     }
@@ -219,7 +219,17 @@ impl Population {
         let secrets = &mut Secrets::from_seed(&wire::encode(&(self.scenario.seed, serial)));
         let (code, permit) = Permit::issue(&self.identity(maker.0), maker.1, Terms::default(), secrets);
         let (world, permit) = (self.world, Some(Box::new(permit)));
-        Invite { world, rules: rules::id(), code, permit, cell, contacts, names: Vec::new(), doors: Vec::new(), expelled: 0 }
+        Invite {
+            world,
+            rules: rules::id(),
+            code,
+            permit,
+            cell,
+            contacts,
+            names: Vec::new(),
+            doors: Vec::new(),
+            expelled: 0,
+        }
     }
 
     pub fn name(&self, peer: PeerNo) -> String {
@@ -233,7 +243,7 @@ impl Population {
     }
 
     pub fn line(&self, peer: PeerNo) -> Option<&LineClass> {
-        let lines = Some(&self.scenario.peers.lines).filter(|lines| !lines.is_empty())?;
+        let lines = Some(&self.scenario.peers.lines).filter(|lines| !lines.is_empty() && !self.is_door(peer))?;
         Some(&lines[dice::weighted(&mut self.rng("line", peer), lines.iter().map(|line| line.share))])
     }
 
@@ -245,7 +255,7 @@ impl Population {
         let ordinary = LineClass::default();
         let line = self.line(peer).unwrap_or(&ordinary);
         let (least, most) = line.last_mile_ms.unwrap_or(network.last_mile_ms);
-        Traits {
+        let home = Traits {
             place: Place {
                 x_ms: disc.x_ms + radius * angle.cos(),
                 y_ms: disc.y_ms + radius * angle.sin(),
@@ -260,7 +270,8 @@ impl Population {
             fsync: dice::seconds(one_of(rng, &peers.fsync_ms) / 1e3),
             nat: one_of(rng, line.nat.as_ref().unwrap_or(&peers.nat)),
             cores: line.cores.as_ref().or(peers.cores.as_ref()).map(|pairs| one_of(rng, pairs)),
-        }
+        };
+        if self.is_door(peer) { self.traits_of_a_door(home) } else { home }
     }
 }
 

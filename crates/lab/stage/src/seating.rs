@@ -66,7 +66,10 @@ pub(crate) fn place(
 /// By cell: its players and `true`, or else the last who had it as a haunt in the day before, or else one who strayed there from next door.
 fn foci(population: &Population, sites: &[Site]) -> Vec<Option<(Focus, bool)>> {
     let mut players = vec![Vec::new(); population.world().cells as usize];
-    population.first().for_each(|peer| players[population.haunt(peer).0 as usize].push((sites[peer.index()], 1)));
+    population
+        .first()
+        .filter(|peer| !population.is_door(*peer))
+        .for_each(|peer| players[population.haunt(peer).0 as usize].push((sites[peer.index()], 1)));
     // They are numbered from the far end, so none of them takes part in the run.
     let earlier = (0..SESSIONS_A_DAY * sites.len() as u32).map(|n| PeerNo(u32::MAX - n));
     let last: Map<_, _> = earlier.map(|peer| (population.haunt(peer), peer)).collect();
@@ -90,7 +93,7 @@ fn site(population: &Population, peer: PeerNo, id: PeerId) -> Site {
         reach: match traits.nat {
             Nat::Open => Reach::Open,
             Nat::Cone => Reach::Cone,
-            Nat::Symmetric => Reach::Symmetric,
+            Nat::Symmetric | Nat::Blocked => Reach::Symmetric,
         },
         sync_ms: traits.fsync.as_millis().try_into().unwrap_or(u16::MAX),
         uplink_kbit: (1e3 * traits.uplink_mbit) as u32,

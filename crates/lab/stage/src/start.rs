@@ -117,13 +117,15 @@ impl StartingWorld {
         let contact = |peer: &PeerNo| Contact::new(population.identity(*peer).id(), address(*peer));
         let mut contacts: Vec<_> = peers.par_iter().map(contact).collect();
         name_go_betweens(population, &mut contacts);
-        let directory = Directory::new(&contacts);
+        let directory = Directory::new(&Vec::from_iter(
+            peers.iter().filter(|it| !population.is_visitor(**it)).map(|it| contacts[it.index()]),
+        ));
         let lineages = lineages(population);
         let (groups, seats) = place(population, &contacts, &lineages, &directory);
 
         let mut residents = vec![Vec::new(); groups.len()];
         let mut homed = vec![Vec::new(); groups.len()];
-        for peer in peers {
+        for peer in peers.into_iter().filter(|peer| !population.is_door(*peer)) {
             let (player, haunt) = (contacts[peer.index()].id, population.haunt(peer));
             residents[haunt.0 as usize].push(Avatar::new(player, &population.name(peer)));
             homed[genesis::home_of(world, player).0 as usize].push((player, haunt));
@@ -173,12 +175,23 @@ impl StartingWorld {
         &self.lineages[peer.index()]
     }
 
+    fn doors_record(&self, peer: PeerNo) -> Option<(peer::Key, Bytes)> {
+        let (population, place) = (&self.population, self.population.traits(peer).place);
+        let timed = |door: PeerNo| {
+            let round_trip = 2 * crate::Path::between(&place, &population.traits(door).place).delay();
+            (population.door(self.contacts[door.index()], door), round_trip)
+        };
+        let doors = Vec::from_iter(population.doors_near(peer).into_iter().map(timed));
+        (!doors.is_empty()).then(|| genesis::doors_record(doors))
+    }
+
     pub fn disk(&self, peer: PeerNo) -> StartingDisk {
         let me = self.contacts[peer.index()].id;
         let contacts = ideal_table(me, &self.directory, &mut self.population.rng("table", peer));
         let (mut records, mark) = genesis::peer_records(&contacts);
         records.push(self.providers.clone());
         records.push(genesis::lineage_record(self.lineage(peer)));
+        records.extend(self.doors_record(peer));
         let mut chunks = Vec::new();
         for (cell, member) in &self.seats[peer.index()] {
             let cell = &self.cells[cell.0 as usize];
@@ -235,12 +248,15 @@ fn pages(population: &Population, cell: CellId) -> Vec<Page> {
 
 /// Gives each peer behind a NAT the open peer closest to its key, as it would itself.
 fn name_go_betweens(population: &Population, contacts: &mut [Contact]) {
-    let is_open = |peer| population.traits(peer).nat == Nat::Open;
+    let is_open = |peer| population.traits(peer).nat == Nat::Open && !population.is_visitor(peer);
     let open: Vec<_> = population.first().filter(|peer| is_open(*peer)).map(|peer| contacts[peer.index()]).collect();
-    let open = Directory::new(&open);
+    let (open, all) = (Directory::new(&open), contacts.to_vec());
     for peer in population.first().filter(|peer| !is_open(*peer)) {
         let contact = &mut contacts[peer.index()];
-        contact.via = open.closest(Key::of_peer(contact.id), 1).pop().map(Into::into);
+        contact.via = match population.traits(peer).nat {
+            Nat::Blocked => population.doors_near(peer).first().map(|door| all[door.index()].into()),
+            _ => open.closest(Key::of_peer(contact.id), 1).pop().map(Into::into),
+        };
     }
 }
 

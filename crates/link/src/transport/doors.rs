@@ -84,7 +84,11 @@ impl Transport {
         // It goes no further than this, so that no two forwarders can pass it to and fro.
         if self.direct_session(to).is_some() && self.next_forwarder(now, to).is_none() {
             self.doors.note_onward(now, from, forwarder.id);
-            self.forward(now, Contact::new(from, addr), Item::Forward { to, class, purpose: Purpose::Traffic, datagram });
+            self.forward(
+                now,
+                Contact::new(from, addr),
+                Item::Forward { to, class, purpose: Purpose::Traffic, datagram },
+            );
         }
     }
 

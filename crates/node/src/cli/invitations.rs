@@ -103,8 +103,12 @@ impl Command {
                 let caveat = crate::founder::caveat(&invite, &super::reader::Reader::of(dir));
                 let link = super::link::of(&invite);
                 let code = link.as_deref().filter(|_| std::io::stderr().is_terminal()).and_then(super::link::qr_code);
-                let offer = link.as_ref().filter(|_| !wants_link).map(|link| format!("To play in a browser:\n\n{link}\n\nTo join with the program:\n"));
-                let notes = invite.permit.is_some().then(|| long.into()).into_iter().chain(caveat).chain(code).chain(offer);
+                let offer = link
+                    .as_ref()
+                    .filter(|_| !wants_link)
+                    .map(|link| format!("To play in a browser:\n\n{link}\n\nTo join with the program:\n"));
+                let notes =
+                    invite.permit.is_some().then(|| long.into()).into_iter().chain(caveat).chain(code).chain(offer);
                 notes.for_each(|note| _ = writeln!(std::io::stderr(), "{note}"));
                 let no_door = "this peer knows of no door that it would trust with a visitor. Run a peer with --door, or ask the staff to";
                 if wants_link { link.context(no_door) } else { Ok(text) }

@@ -49,7 +49,8 @@ impl Authority {
     }
 
     pub async fn keep_certified(self, host: String, folder: Arc<Folder>, shown: Arc<Shown>) {
-        let stored = std::fs::read(folder.path().join(FILE)).ok().and_then(|json| serde_json::from_slice::<Kept>(&json).ok());
+        let stored =
+            std::fs::read(folder.path().join(FILE)).ok().and_then(|json| serde_json::from_slice::<Kept>(&json).ok());
         let mut kept = stored.filter(|kept| kept.directory == self.directory).unwrap_or_default();
         let mut gap = RETRY.0;
         loop {
@@ -71,7 +72,9 @@ impl Authority {
                     shown.certificate.set(from_pem(&kept.chain, &kept.key).ok());
                     gap = RETRY.0;
                     // This machine's clock may make each new certificate look old.
-                    if from_pem(&kept.chain, &kept.key).ok().and_then(|it| renewal_date(&it)) < UNIX_EPOCH.elapsed().ok() {
+                    if from_pem(&kept.chain, &kept.key).ok().and_then(|it| renewal_date(&it))
+                        < UNIX_EPOCH.elapsed().ok()
+                    {
                         sleep(RETRY.1).await;
                     }
                 }
@@ -112,13 +115,15 @@ impl Authority {
             new = new.profile(SHORT_LIVED);
         }
         let mut order = account.new_order(&new).await.inspect_err(|error| {
-            let is_forgotten = |it: &instant_acme::Problem| it.r#type.as_ref().is_some_and(|it| it.ends_with(":accountDoesNotExist"));
+            let is_forgotten =
+                |it: &instant_acme::Problem| it.r#type.as_ref().is_some_and(|it| it.ends_with(":accountDoesNotExist"));
             kept.account.take_if(|_| matches!(error, instant_acme::Error::Api(problem) if is_forgotten(problem)));
         })?;
         let mut authorizations = order.authorizations();
         while let Some(mut authorization) = authorizations.next().await.transpose()? {
             if authorization.status == AuthorizationStatus::Pending {
-                let mut challenge = authorization.challenge(ChallengeType::TlsAlpn01).context("it offers no TLS-ALPN-01")?;
+                let mut challenge =
+                    authorization.challenge(ChallengeType::TlsAlpn01).context("it offers no TLS-ALPN-01")?;
                 shown.challenge.set(Some(answer(host, challenge.key_authorization().digest().as_ref())?));
                 challenge.set_ready().await?;
             }

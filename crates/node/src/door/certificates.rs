@@ -23,7 +23,10 @@ const FILES_GLANCE: Duration = Duration::from_secs(10);
 
 pub enum Source {
     /// Somebody else renews them.
-    Files { chain: PathBuf, key: PathBuf },
+    Files {
+        chain: PathBuf,
+        key: PathBuf,
+    },
     Acme(Authority),
 }
 

@@ -34,7 +34,19 @@ pub struct Caller {
 impl Caller {
     /// A reverse proxy adds its own caller to the end of `X-Forwarded-For`.
     pub fn ip(&self, headers: &HeaderMap, is_behind_proxy: bool) -> IpAddr {
-        let forwarded = || headers.get_all("x-forwarded-for").iter().next_back()?.to_str().ok()?.rsplit(',').next()?.trim().parse().ok();
+        let forwarded = || {
+            headers
+                .get_all("x-forwarded-for")
+                .iter()
+                .next_back()?
+                .to_str()
+                .ok()?
+                .rsplit(',')
+                .next()?
+                .trim()
+                .parse()
+                .ok()
+        };
         is_behind_proxy.then(forwarded).flatten().unwrap_or(self.addr.ip()).to_canonical()
     }
 }

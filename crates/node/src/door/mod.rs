@@ -109,7 +109,12 @@ impl Settings {
             .with_state(door);
         let tls = self.certificate.map(|source| source.keep_current(&self.url, folder)).transpose()?;
         let listener = tokio::net::TcpListener::from_std(self.listener)?;
-        tokio::spawn(listener::serve(listener, tls, router, listener::places(2 * self.visitors + limits::OTHER_CONNECTIONS, self.is_behind_proxy)));
+        tokio::spawn(listener::serve(
+            listener,
+            tls,
+            router,
+            listener::places(2 * self.visitors + limits::OTHER_CONNECTIONS, self.is_behind_proxy),
+        ));
         drop(_entered);
         Ok(open)
     }
@@ -135,7 +140,11 @@ async fn page(State(door): State<Arc<Door>>, uri: Uri) -> Response {
     };
     let mut response = crate::http::page::respond(door.app, path);
     if response.status().is_success() {
-        let headers = [(header::CONTENT_SECURITY_POLICY, POLICY), (header::CACHE_CONTROL, kept), (header::REFERRER_POLICY, "no-referrer")];
+        let headers = [
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::CACHE_CONTROL, kept),
+            (header::REFERRER_POLICY, "no-referrer"),
+        ];
         response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
     }
     response

@@ -35,7 +35,10 @@ impl Settings {
         let names_authority = door_acme.is_some() || door_acme_root.is_some();
         let Some(address) = &options.door else {
             let has_any = has_files || names_authority || door_listen.or(*door_behind_proxy).is_some();
-            ensure!(!has_any && options.door_visitors.is_none(), "the other options of a door need --door, with its address");
+            ensure!(
+                !has_any && options.door_visitors.is_none(),
+                "the other options of a door need --door, with its address"
+            );
             return Ok(None);
         };
         let url = match address {
@@ -45,9 +48,13 @@ impl Settings {
         let is_behind_proxy = door_behind_proxy.is_some();
         let certificate = match (door_cert, door_key) {
             _ if is_behind_proxy && (has_files || names_authority || door_listen.is_some()) => {
-                bail!("behind a proxy, the proxy has the certificate and the public port. Give only --door and --door-behind-proxy")
+                bail!(
+                    "behind a proxy, the proxy has the certificate and the public port. Give only --door and --door-behind-proxy"
+                )
             }
-            _ if !url.is_secure() && (has_files || names_authority) => bail!("{url} needs no certificate. Write https://"),
+            _ if !url.is_secure() && (has_files || names_authority) => {
+                bail!("{url} needs no certificate. Write https://")
+            }
             _ if is_behind_proxy || !url.is_secure() => None,
             (Some(chain), Some(key)) if !names_authority => {
                 certificates::read_files(chain, key)?;
@@ -71,7 +78,8 @@ impl Settings {
 
 fn home_url(port: u16) -> Result<DoorUrl> {
     let own = sockets::reachable_at(([0, 0, 0, 0], port).into(), &[]).filter(|own| wire::is_local(own.ip()));
-    let own = own.context("this machine has no address on a home network. Give --door the address at which others reach it")?;
+    let own =
+        own.context("this machine has no address on a home network. Give --door the address at which others reach it")?;
     Ok(format!("http://{own}").parse()?)
 }
 

@@ -96,7 +96,12 @@ async fn talk(door: &Door, ip: IpAddr, socket: WebSocket) {
     }
 }
 
-async fn admit_and_serve(door: &Door, ip: IpAddr, mut stream: SplitStream<WebSocket>, outbox: &Outbox) -> Result<(), Refusal> {
+async fn admit_and_serve(
+    door: &Door,
+    ip: IpAddr,
+    mut stream: SplitStream<WebSocket>,
+    outbox: &Outbox,
+) -> Result<(), Refusal> {
     let key = Identity::from_secret(crate::random());
     outbox.push_text(json(&welcome(door, &key)));
     outbox.send_now();

@@ -146,7 +146,9 @@ impl EventLoop {
             }
             Mail::Until(condition, waiter) => return self.awaited.push((condition, waiter)),
             Mail::Carried(Carried::Datagram(from, datagram)) => return self.peer.receive(now, from, &datagram),
-            Mail::Carried(Carried::Opened(addr, queue)) => return self.carriers.as_mut().map_or((), |it| it.open(addr, queue)),
+            Mail::Carried(Carried::Opened(addr, queue)) => {
+                return self.carriers.as_mut().map_or((), |it| it.open(addr, queue));
+            }
             Mail::Carried(Carried::Closed(call)) => return self.peer.on_door_closed(now, call),
             Mail::Doorstep(asker) => {
                 return asker.send(Doorstep { contact: self.peer.contact(), doors: self.peer.doors() }).unwrap_or(());

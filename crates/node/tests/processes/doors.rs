@@ -33,7 +33,8 @@ async fn world_with_doors(count: usize, visitors: &str) -> (World, Invite) {
         let options = ["--door", &format!("http://{listen}"), "--door-listen", &listen, "--door-visitors", visitors];
         world.add(&[&["join", &invite], &options[..]].concat()).await;
     }
-    let names_all = async || world.client(0).invite().await.ok()?.parse::<Invite>().ok().filter(|it| it.doors.len() == count);
+    let names_all =
+        async || world.client(0).invite().await.ok()?.parse::<Invite>().ok().filter(|it| it.doors.len() == count);
     let invite = eventually("an invite that names the doors", names_all).await;
     (world, invite)
 }
@@ -58,7 +59,9 @@ async fn visitors_of_nearly_full_doors_lose_and_double_nothing_when_one_is_pause
     let invite = world.cli(0, &["invite", "--link"]).await.out.parse().unwrap();
     let mut visitors = Vec::new();
     for number in 0..6 {
-        let (visit, client) = eventually("a door with room", async || Some(visitor(&invite, number).await).filter(|it| it.1.is_ok())).await;
+        let (visit, client) =
+            eventually("a door with room", async || Some(visitor(&invite, number).await).filter(|it| it.1.is_ok()))
+                .await;
         visitors.push((visit, client.unwrap()));
     }
 
@@ -96,7 +99,10 @@ async fn visitors_of_nearly_full_doors_lose_and_double_nothing_when_one_is_pause
 
 async fn get(door: SocketAddr, path: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(door).await.unwrap(), Vec::new());
-    stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").as_bytes()).await.unwrap();
+    stream
+        .write_all(format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
     let _ = within("an answer", stream.read_to_end(&mut response)).await;
     String::from_utf8_lossy(&response).lines().next().unwrap_or_default().into()
 }
@@ -105,7 +111,8 @@ async fn get(door: SocketAddr, path: &str) -> String {
 async fn a_door_serves_nothing_of_its_owners_and_turns_away_a_stranger_without_an_invite() {
     let (world, invite) = world_with_doors(1, "9").await;
     let token = client::Address::in_folder(&world.folder(1)).unwrap().token;
-    let owners = ["/api", &format!("/api?token={token}"), "/api/tab", "/metrics", "/healthz", "/atlas", "/launcher.html"];
+    let owners =
+        ["/api", &format!("/api?token={token}"), "/api/tab", "/metrics", "/healthz", "/atlas", "/launcher.html"];
     for path in owners.into_iter().chain(["/key", "/assets/../launcher.html", "/assets/../../key"]) {
         assert_eq!(get(address(&world, 1), path).await, "HTTP/1.1 404 Not Found", "{path}");
     }
@@ -152,10 +159,17 @@ async fn a_peer_that_reaches_nobody_by_udp_calls_a_door_through_its_http_proxy()
     // Nothing listens there, and only the proxy knows that name.
     let nowhere = |id| wire::Contact::new(id, (world.ip(9), 9).into());
     invite.contacts = vec![nowhere(invite.contacts[0].id)];
-    (invite.doors[0].peer, invite.doors[0].url) = (nowhere(invite.doors[0].peer.id).into(), "http://door.invalid".parse().unwrap());
+    (invite.doors[0].peer, invite.doors[0].url) =
+        (nowhere(invite.doors[0].peer.id).into(), "http://door.invalid".parse().unwrap());
     let own = format!("{}:0", world.ip(2));
     let mut join = world.command(2, &["join", &invite.to_string(), "--listen", &own, "--http", &own]);
-    let _peer = join.env("HTTP_PROXY", setting).env_remove("NO_PROXY").env_remove("no_proxy").stdout(Stdio::null()).spawn().unwrap();
+    let _peer = join
+        .env("HTTP_PROXY", setting)
+        .env_remove("NO_PROXY")
+        .env_remove("no_proxy")
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
     let client = eventually("a peer to start", async || Client::in_folder(world.folder(2)).await.ok()).await;
     save(&client, Action::Say { text: "hello".into() }).await;
 }
@@ -186,9 +200,16 @@ fn self_signed(world: &World, name: &str, host: Ipv4Addr) -> [String; 3] {
 async fn a_door_shows_the_certificate_in_its_files_and_the_next_when_they_change() {
     let mut world = World::empty();
     let (addr, [chain, key, first]) = (address(&world, 0), self_signed(&world, "door", world.ip(0)));
-    let door = ["new", "--local", "--door", &addr.to_string(), "--door-listen", &addr.to_string(), "--door-cert", &chain];
+    let door =
+        ["new", "--local", "--door", &addr.to_string(), "--door-listen", &addr.to_string(), "--door-cert", &chain];
     assert!(world.cli(0, &door).await.err.contains("both --door-cert and --door-key"));
-    assert!(world.cli(0, &[&door[..], &["--door-key", &chain]].concat()).await.err.contains("not a certificate and its key"));
+    assert!(
+        world
+            .cli(0, &[&door[..], &["--door-key", &chain]].concat())
+            .await
+            .err
+            .contains("not a certificate and its key")
+    );
     world.add(&[&door[..], &["--door-key", &key]].concat()).await;
     if has("openssl") {
         assert_eq!(certificate_at(addr).await, Some(first));
@@ -217,16 +238,27 @@ async fn a_door_gets_a_certificate_for_a_name_or_an_address_from_an_authority_re
 
     for (door, host, ip) in [(0, world.ip(0).to_string(), world.ip(0)), (1, "localhost".into(), Ipv4Addr::LOCALHOST)] {
         let (addr, directory) = (SocketAddr::new(ip.into(), port), format!("https://{authority}/dir"));
-        let options = ["--door", &format!("{host}:{port}"), "--door-listen", &addr.to_string(), "--door-acme", &directory, "--door-acme-root", &chain];
+        let options = [
+            "--door",
+            &format!("{host}:{port}"),
+            "--door-listen",
+            &addr.to_string(),
+            "--door-acme",
+            &directory,
+            "--door-acme-root",
+            &chain,
+        ];
         world.add(&[&["new", "--local"], &options[..]].concat()).await;
-        let certified = async || certificate_at(addr).await.filter(|shown| kept_certificate(&world, door).contains(shown));
+        let certified =
+            async || certificate_at(addr).await.filter(|shown| kept_certificate(&world, door).contains(shown));
         let first = eventually("a certificate", certified).await;
         eventually("its renewal", async || certified().await.filter(|it| *it != first)).await;
 
         world.kill(&[door]).await;
         let last = kept_certificate(&world, door);
         world.start(door, &[&["run"], &options[..]].concat());
-        eventually("the same after a restart", async || certificate_at(addr).await.filter(|it| last.contains(it))).await;
+        eventually("the same after a restart", async || certificate_at(addr).await.filter(|it| last.contains(it)))
+            .await;
     }
 }
 

@@ -3,7 +3,8 @@
 use crate::internet::{Internet, Line};
 use crate::{talk, until};
 
-const NO_UDP: &str = "nft 'table inet wall { chain out { type filter hook output priority 0; meta l4proto udp drop; }; }'";
+const NO_UDP: &str =
+    "nft 'table inet wall { chain out { type filter hook output priority 0; meta l4proto udp drop; }; }'";
 
 #[test]
 fn friends_without_udp_play_through_a_door_on_port_443_until_udp_returns() {

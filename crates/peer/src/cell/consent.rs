@@ -192,7 +192,9 @@ mod tests {
         };
         let door_acts = |state: &State| {
             let login = state.session(key(0).id()).unwrap().1.login.number;
-            counts(state, (1, 1), &action, |it, hash| Some(Consent::Action(HERE, login, it, nth(1), hash).sign(&world(), &door)))
+            counts(state, (1, 1), &action, |it, hash| {
+                Some(Consent::Action(HERE, login, it, nth(1), hash).sign(&world(), &door))
+            })
         };
         let lent = |number| Login { lent: Some(door.id()), ..Login::new(number, [0; 8]) };
         log_in(&mut state, lent(2), &door);

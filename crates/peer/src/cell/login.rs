@@ -67,7 +67,8 @@ impl<'de> Visitor<'de> for Parts {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Login, A::Error> {
         let short = || A::Error::custom("a login is cut short");
-        let (number, nonce): (u64, _) = (parts.next_element()?.ok_or_else(short)?, parts.next_element()?.ok_or_else(short)?);
+        let (number, nonce): (u64, _) =
+            (parts.next_element()?.ok_or_else(short)?, parts.next_element()?.ok_or_else(short)?);
         let lent = if number & IS_LENT == 0 { None } else { Some(parts.next_element()?.ok_or_else(short)?) };
         Ok(Login { number: u32::try_from(number & !IS_LENT).map_err(A::Error::custom)?, nonce, lent })
     }

@@ -184,7 +184,8 @@ impl Inquiries {
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         let Subject::StaleRead(reading) = &inquiry.subject else { return };
         let read = reading.among(game.letters(&scene.private), hashes.unwrap_or_default());
-        let unseal = || game.unseal(scene.private.clone(), net.me.id, &|sender| wire::Seal::between(&net.identity, sender));
+        let unseal =
+            || game.unseal(scene.private.clone(), net.me.id, &|sender| wire::Seal::between(&net.identity, sender));
         let Some(private) = net.identity.attempt(unseal) else { return };
         scene.private = private;
         if player.show_from_afar(net, inquiry.asker(), inquiry.tag, proposals, scene, read) {

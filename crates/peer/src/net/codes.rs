@@ -17,7 +17,13 @@ pub(crate) struct PairKeys(Map<PeerId, Option<PairKey>>);
 
 impl Net {
     /// By which `player` can tell that this peer has said that of `cell`. A visitor's door has only the key of its `login`.
-    pub fn code_for(&mut self, player: PeerId, login: Option<Login>, cell: CellId, said: &impl Serialize) -> Option<Code> {
+    pub fn code_for(
+        &mut self,
+        player: PeerId,
+        login: Option<Login>,
+        cell: CellId,
+        said: &impl Serialize,
+    ) -> Option<Code> {
         let key = login.map_or_else(|| self.links.lent_key(player), |login| login.lent);
         self.code(key.unwrap_or(player), self.me.id, cell, said)
     }

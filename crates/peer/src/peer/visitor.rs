@@ -51,6 +51,11 @@ pub fn visitors_records(memory: &[u8]) -> Vec<(Key, Bytes)> {
     records
 }
 
+/// For the lab: what a page remembers whose player has been admitted so.
+pub fn visitors_memory(lineage: &wire::Lineage) -> Bytes {
+    encode(&Memory { chain: Some(lineage.chain()), whereabouts: None, muted: Bans::default().record_of_muted() })
+}
+
 /// Whether it has nothing to do with hosting.
 pub(super) fn concerns_a_visitor(message: &Message) -> bool {
     use Message::{Append, Compare, Copies, Deposit, Doors, Friends, Group, Offer, Seat, Signing, Vetting};
@@ -104,7 +109,8 @@ impl Peer {
     pub fn take_memory(&mut self) -> Option<Bytes> {
         let (visitor, lineages) = (self.visitor.as_mut()?, &self.env.net.lineages);
         // A lineage from a long invite holds for one run only.
-        let (own, whereabouts) = (lineages.own.as_ref().filter(|_| self.applicant.is_none()), self.player.whereabouts());
+        let (own, whereabouts) =
+            (lineages.own.as_ref().filter(|_| self.applicant.is_none()), self.player.whereabouts());
         let gist = Some((own.is_some(), whereabouts.map(|(lead, ..)| lead), visitor.changes_of_muted));
         (std::mem::replace(&mut visitor.remembered, gist) != gist).then(|| {
             encode(&Memory { chain: own.map(|it| it.chain()), whereabouts, muted: lineages.bans.record_of_muted() })
@@ -118,7 +124,8 @@ impl Peer {
             Request::Post { tag, to, action, nonce } => {
                 let (tag, nonce) = (*tag, *nonce.get_or_insert_with(|| net.rng.u64(..)));
                 let seal = || self.env.game.seal(action.clone(), &Seal::between(&net.identity, *to)?).ok();
-                let sign = |sealed| net.identity.attempt(|| Mail::signed(&net.identity, &net.world, *to, sealed, nonce));
+                let sign =
+                    |sealed| net.identity.attempt(|| Mail::signed(&net.identity, &net.world, *to, sealed, nonce));
                 // What cannot be sealed gets its refusal below.
                 let is_ready = action.len() > game::MAX_ACTION
                     || net.identity.attempt(seal).is_some_and(|sealed| sealed.is_none_or(|it| sign(it).is_some()));
@@ -141,7 +148,9 @@ impl Peer {
             | Request::Status { .. }
             | Request::Report { .. }
             | Request::Moderate { change: None, .. } => {}
-            other => return self.refuse(client, other.tag(), "that needs an installed peer, to which you can move your key"),
+            other => {
+                return self.refuse(client, other.tag(), "that needs an installed peer, to which you can move your key");
+            }
         }
         self.on_request(client, request)
     }

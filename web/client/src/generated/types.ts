@@ -982,6 +982,10 @@ go_between: PeerId | null,
  */
 mapped: string | null,
 /**
+ * The address of the door that carries all its traffic, since no UDP gets through.
+ */
+through_door: string | null,
+/**
  * Whether BitTorrent's DHT answered when it was last asked. It is not asked if it is off, or if other peers do that.
  */
 dht_answers: boolean | null,

@@ -12,6 +12,7 @@ use wire::{ActionId, CellId, Map, Time, Version};
 
 use crate::at::{At, Who};
 use crate::breakdown::Sighted;
+use crate::fact::Way;
 use crate::player::{BYSTANDER_SPAN, Excuses, Players, STALL, Scope};
 use crate::post::Saved;
 use crate::tally::{Laggard, Measure, Slow, Tally, fingerprint};
@@ -103,6 +104,15 @@ impl Action {
         tally.measure_sightings(due, Measure::SeenByAnother, overall().filter(|it| it.by != who).map(time));
         if players.get(who).is_none_or(|actor| actor.excuses.is_bystander(due)) {
             tally.measure_sightings(due, Measure::SeenByBystander, overall().filter(|it| it.is_bystander).map(time));
+        }
+        let way_of = |who| players.get(who).map_or(Way::Native, |player| player.way);
+        let (actor, watchers) = (way_of(who), Vec::from_iter(overall().map(|it| (way_of(it.by), it.at))));
+        for way in [Way::Native, Way::Visitor, Way::Blocked] {
+            let counts = |watcher| {
+                if way == Way::Native { (actor, watcher) == (way, way) } else { actor == way || watcher == way }
+            };
+            let times = watchers.iter().filter(|(watcher, _)| counts(*watcher)).map(|(_, at)| *at);
+            tally.measure_some_sightings(due, Measure::seen_by(way), times, watchers.len());
         }
         for death in Vec::from_iter(tally.crowds.deaths_until(cell, due)) {
             let mut times = Vec::from_iter(overall().map(time));

@@ -18,6 +18,8 @@ pub enum Nat {
     Cone,
     /// Another outside port for each destination.
     Symmetric,
+    /// No UDP passes, and TCP only outward.
+    Blocked,
 }
 
 impl Hosts {
@@ -27,7 +29,10 @@ impl Hosts {
             return Vec::new();
         }
         let kept_apart = self.groups.iter().filter(|(_, group)| {
-            let in_reach = group.working().filter(|voter| self.hosts[&voter.who].nat != Nat::Symmetric).count();
+            let in_reach = group
+                .working()
+                .filter(|voter| !matches!(self.hosts[&voter.who].nat, Nat::Symmetric | Nat::Blocked))
+                .count();
             group.spare_voters().is_some() && in_reach.max(1) < group.majority()
         });
         kept_apart.map(|(cell, _)| *cell).collect()

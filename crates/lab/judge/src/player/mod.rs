@@ -27,7 +27,7 @@ use waits::Waits;
 use wire::{ActionId, CellId, Map, PlayerId};
 
 use crate::at::{At, Who};
-use crate::fact::{ClientFact, Life, Tape};
+use crate::fact::{ClientFact, Life, Tape, Way};
 use crate::hosts::{Ack, Hosts};
 use crate::post::{CellNews, Post, Saved, ToCell, ToPlayer, shard_of};
 use crate::tally::{Count, Tally};
@@ -44,6 +44,7 @@ pub(crate) struct Player {
     pub key: PlayerId,
     pub who: Who,
     pub excuses: Excuses,
+    pub way: Way,
     stream: Stream,
     actions: Actions,
     avatar: Avatar,
@@ -55,7 +56,18 @@ pub(crate) struct Player {
 impl Player {
     fn new(key: PlayerId) -> Self {
         let (excuses, stream, actions, avatar, waits) = Default::default();
-        Self { key, who: key.into(), excuses, stream, actions, avatar, waits, arrival: None, has_next_release: false }
+        Self {
+            key,
+            who: key.into(),
+            excuses,
+            way: Way::Native,
+            stream,
+            actions,
+            avatar,
+            waits,
+            arrival: None,
+            has_next_release: false,
+        }
     }
 
     pub fn seed(&mut self, cell: CellId, items: Vec<ItemId>) {
@@ -86,6 +98,9 @@ impl Player {
             ClientFact::Marked { cell, stale } if Some(cell) == self.stream.cell() => self.mark(at, stale, desk),
             ClientFact::Marked { .. } => {}
             ClientFact::Waiting => self.mark(at, true, desk),
+            ClientFact::Comes(way) => self.way = way,
+            ClientFact::HasADoor(false) => _ = self.waits.doorless.get_or_insert(at),
+            ClientFact::HasADoor(true) => self.time_door_switch(at, desk.tally),
             ClientFact::Lying(true) => self.excuses.begin(at, Excuse::Lying),
             ClientFact::Lying(false) => self.excuses.end(at, Excuse::Lying),
             ClientFact::ToldTooOld => {
@@ -114,6 +129,7 @@ impl Player {
             Life::Stopped => {
                 self.excuses.begin(at, Excuse::Away);
                 self.time_join(At::NEVER, desk.tally);
+                self.give_up_door_switch(at, desk.tally);
                 self.count_visit(at, false, desk);
                 self.actions.abandon();
                 self.end_visit(at, CellNews::Stops, desk);

@@ -11,6 +11,8 @@ use super::{BYSTANDER_SPAN, Excuse, Player, STALL, Scope};
 use crate::at::At;
 use crate::tally::{Count, Laggard, Measure, STEP, Slow, Span, Tally};
 
+/// What a visitor is promised.
+const DOOR_SWITCH: Duration = Duration::from_secs(5);
 /// The limit of `saved_within_1s`.
 const PROMPT: Duration = Duration::from_secs(1);
 /// Landings that are kept for a crossing whose answer comes later than its view.
@@ -20,6 +22,8 @@ const LANDINGS: usize = 16;
 pub(super) struct Waits {
     /// When the process started, until the player is in play.
     pub joining: Option<At>,
+    /// When a visitor's door vanished, until it can act through another.
+    pub doorless: Option<At>,
     /// Crossings that are saved and have not landed: when each fell due, and out of which cell.
     crossings: Vec<(At, CellId)>,
     landings: VecDeque<(At, CellId)>,
@@ -107,6 +111,7 @@ impl Player {
             tally.count(due, Count::FailedCrossings, 1);
         } else {
             tally.measure(due, tally.seen(due, cell, 0), ms);
+            tally.measure(due, Measure::seen_by(self.way), ms);
             if watched {
                 tally.measure(due, Measure::SeenByAnother, ms);
             }
@@ -151,6 +156,18 @@ impl Player {
             tally.measure(began, Measure::Join, ms);
             tally.slow(Slow::Joins, Laggard { ms, began, cell: self.stream.cell(), peer: self.who });
         }
+    }
+
+    pub(super) fn time_door_switch(&mut self, at: At, tally: &mut Tally) {
+        if let Some(since) = self.waits.doorless.take() {
+            tally.measure(since, Measure::DoorSwitch, at.ms_since(since));
+        }
+    }
+
+    /// The visitor leaves. A switch that was overdue by then never ends.
+    pub(super) fn give_up_door_switch(&mut self, at: At, tally: &mut Tally) {
+        self.waits.doorless.take_if(|since| at < *since + DOOR_SWITCH);
+        self.time_door_switch(At::NEVER, tally);
     }
 
     fn time_crossings(&mut self, tally: &mut Tally) {
@@ -216,6 +233,7 @@ impl Player {
         }
         self.time_bystander_failures(At::NEVER, tally);
         self.time_join(At::NEVER, tally);
+        self.give_up_door_switch(now, tally);
         self.time_stay(now, tally);
     }
 }

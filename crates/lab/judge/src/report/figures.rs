@@ -82,7 +82,7 @@ impl<'a> Sheet<'a> {
         let judged = saved + against_rules + refused + unanswered;
         let ticks = self.sum(|measure| measure == Measure::Ticks);
         let [p01, p50] = ticks.percentiles([10, 500]).map(number);
-        json!({
+        let mut figures = json!({
             "seen_ms": self.seen(|_| true),
             "seen_by_all_ms": self.of_measure(Measure::SeenByAll),
             "bystander_seen_ms": self.of_measure(Measure::SeenByBystander),
@@ -128,7 +128,12 @@ impl<'a> Sheet<'a> {
             "disk_mb": self.of_measure(Measure::Disk),
             "log_kb": self.of_measure(Measure::Log),
             "contacts": self.of_measure(Measure::Contacts),
-        })
+        });
+        figures["native_seen_ms"] = self.of_measure(Measure::SeenNatively);
+        figures["visitor_seen_ms"] = self.of_measure(Measure::SeenWithVisitor);
+        figures["blocked_seen_ms"] = self.of_measure(Measure::SeenWithBlocked);
+        figures["door_switch_ms"] = self.of_measure(Measure::DoorSwitch);
+        figures
     }
 }
 

@@ -11,12 +11,16 @@ use crate::breakdown::BANDS;
 const PROOFS: usize = 5;
 /// A part of the breakdown that is nowhere this long gets no line of its own.
 const LEAST_PART_MS: f64 = 1.0;
-const DISTRIBUTIONS: [&str; 28] = [
+const DISTRIBUTIONS: [&str; 32] = [
     "seen_ms",
     "seen_by_all_ms",
     "bystander_seen_ms",
     "by_another_ms",
     "at_home_seen_ms",
+    "native_seen_ms",
+    "visitor_seen_ms",
+    "blocked_seen_ms",
+    "door_switch_ms",
     "crowd_seen_ms",
     "others_seen_ms",
     "final_seen_ms",
@@ -99,7 +103,7 @@ impl Report {
         let has_crowd = self.figure("crowd_seen_ms.count") > Some(0.0);
         let says_more = |name: &&str| match *name {
             "others_seen_ms" | "recovered_seen_ms" => has_crowd,
-            "bystander_seen_ms" | "at_home_seen_ms" => self.json[name] != self.json["seen_ms"],
+            "bystander_seen_ms" | "at_home_seen_ms" | "native_seen_ms" => self.json[name] != self.json["seen_ms"],
             _ => true,
         };
         for name in DISTRIBUTIONS.into_iter().filter(says_more) {

@@ -36,7 +36,7 @@ impl Host {
             planted,
         };
         let clock = Clock::new(now, self.line.link.conditions().clock_rate);
-        let model = context.network.models_quic.then(|| Box::new(quic::Model(boot.identity.id())) as _);
+        let model = context.network.models_quic.then(|| Box::new(quic::Model(boot.identity.clone())) as _);
         let mut peer = Peer::boot_on(model, clock.read(now), boot).expect("a peer can read what it wrote");
         peer.allow_stand_ins();
         peer.set_lies(self.line.link.conditions().lies);
@@ -48,6 +48,10 @@ impl Host {
         }
         if population.is_always_on(no) {
             peer.set_always_on();
+        }
+        if population.is_door(no) {
+            peer.open_door(population.door_url(no));
+            self.web.get_or_insert_default().door = Some(super::web::Door::new(*population.world()));
         }
         self.process = Some(Box::new(Process { peer, clock, wake: now, lab_time: None, account: None }));
         self.processor.cores = self.line.link.conditions().cores;
@@ -63,9 +67,12 @@ impl Host {
     }
 
     pub fn terminate(&mut self, context: &mut Context) {
-        if self.process.is_some() {
+        if self.has_process() {
             self.recorder.life(context.now, Life::Leaving);
             self.player.stop();
+            if self.process.is_none() {
+                return self.close_page(context);
+            }
             self.inputs.push(Input::Leave);
             self.react(context);
         }
@@ -73,7 +80,10 @@ impl Host {
 
     /// Ends the process, if there is one, and then does this to the disk.
     pub fn kill(&mut self, now: Time, fate: DiskFate) {
-        if self.process.take().is_some() {
+        let had_process = self.has_process();
+        self.process = None;
+        self.web.iter_mut().for_each(|web| web.lose_all());
+        if had_process {
             self.recorder.life(now, Life::Stopped);
             self.player.disconnected();
         }

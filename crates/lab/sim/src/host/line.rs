@@ -29,6 +29,8 @@ pub struct Network {
     pub numbers: Map<PeerId, PeerNo>,
     pub addresses: stage::Addresses,
     pub cuts: Cuts,
+    pub has_doors: bool,
+    pub least_delay: std::time::Duration,
     pub models_quic: bool,
     pub models_signatures: bool,
     pub intercept: Option<Intercept>,
@@ -111,13 +113,44 @@ pub struct Line {
 
 impl Line {
     pub fn transmit(&mut self, now: Time, to: Endpoint, datagram: Vec<u8>, network: &Network, sent: &mut Vec<Flight>) {
+        if self.router.passes_udp() {
+            let port = self.router.outbound(now, to);
+            self.transmit_from(now, port, to, datagram, network, sent);
+        }
+    }
+
+    /// The same, with no router's say.
+    pub fn transmit_from(
+        &mut self,
+        now: Time,
+        port: u16,
+        to: Endpoint,
+        datagram: Vec<u8>,
+        network: &Network,
+        sent: &mut Vec<Flight>,
+    ) {
         if self.paths.len() >= MAX_IDLE_PATHS.max(self.paths.capacity()) {
             self.paths.retain(|_, path| !path.is_idle(now));
         }
         let places = [self.me, to.peer].map(|peer| &network.places[peer.index()]);
         let path = self.paths.entry(to.peer).or_insert_with(|| Path::between(places[0], places[1]));
-        let (from, bytes) =
-            (Endpoint { peer: self.me, port: self.router.outbound(now, to) }, datagram.len() + UDP_OVERHEAD);
+        let (from, bytes) = (Endpoint { peer: self.me, port }, datagram.len() + UDP_OVERHEAD);
+        if to.peer == self.me {
+            // Between a door and its visitors. The engine allows nothing quicker.
+            let (at, serial, leg) = (now + network.least_delay, self.serial, Leg::ToProcess);
+            self.serial = serial.wrapping_add(1);
+            return sent.push(Flight {
+                sent: now,
+                left_home: now,
+                reaches_home: at,
+                at,
+                from,
+                to,
+                serial,
+                leg,
+                datagram,
+            });
+        }
         let Some(copies) = self.link.send(now, path, bytes) else { return };
         self.meter.bytes += bytes as u64;
         self.meter.packets += 1;

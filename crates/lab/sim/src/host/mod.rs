@@ -5,6 +5,7 @@ mod costs;
 mod life;
 mod line;
 mod processor;
+mod web;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -97,6 +98,7 @@ pub struct Host {
     inputs: Vec<Input>,
     moves: Vec<Move>,
     line: Line,
+    web: Option<Box<web::Web>>,
     pub processor: Processor,
     pub disk: Disk,
     shelves: Shelves,
@@ -125,6 +127,7 @@ impl Host {
             inputs: Vec::new(),
             moves: Vec::new(),
             line: Line { me: no, link, router, meter: Meter::default(), serial: 0, paths: Default::default() },
+            web: None,
             processor: Processor::default(),
             disk: Disk::default(),
             shelves: Shelves::default(),
@@ -145,8 +148,18 @@ impl Host {
         self.line.me
     }
 
+    /// A visitor's is its browser.
     pub fn has_process(&self) -> bool {
-        self.process.is_some()
+        self.process.is_some() || self.open_page_of_a_visitor().is_some()
+    }
+
+    fn open_page_of_a_visitor(&self) -> Option<&web::Page> {
+        self.web.as_ref()?.page.as_ref().filter(|page| page.is_open())
+    }
+
+    /// The door that a visitor plays through.
+    pub fn visits(&self) -> Option<PeerNo> {
+        self.open_page_of_a_visitor()?.door()
     }
 
     pub fn is_running(&self) -> bool {
@@ -156,7 +169,9 @@ impl Host {
     pub fn next_timer(&self) -> Time {
         let process = self.process.as_ref().filter(|_| self.socket.is_none());
         let timers = |process: &Process| self.processor.next_turn(process.wake.min(self.disk.next_wake()));
-        process.map_or(Time::NEVER, |process| timers(process)).min(self.player.next_wake())
+        let web = self.web.as_ref().filter(|_| self.socket.is_none());
+        let web = web.map_or(Time::NEVER, |web| self.processor.next_turn(web.next_wake()));
+        process.map_or(Time::NEVER, |process| timers(process)).min(self.player.next_wake()).min(web)
     }
 
     /// Does all that falls between `context.now` and `end`. Says how many things that was, and when its next timer is.
@@ -250,7 +265,9 @@ impl Host {
     }
 
     fn let_in(&mut self, arrival: Arrival, flight: &Flight, arrivals: &mut BinaryHeap<Reverse<Arrival>>) {
-        if self.process.is_some() && self.line.router.inbound(flight.at, flight.from, flight.to.port) {
+        if self.has_process()
+            && (self.is_for_the_web(flight) || self.line.router.inbound(flight.at, flight.from, flight.to.port))
+        {
             let copies = self.line.link.receive(flight.at, flight.datagram.len() + UDP_OVERHEAD);
             copies.into_iter().for_each(|at| arrivals.push(Reverse(arrival.let_in(at))));
         }
@@ -265,7 +282,17 @@ impl Host {
         }
     }
 
+    fn is_for_the_web(&self, flight: &Flight) -> bool {
+        self.web.as_ref().is_some_and(|web| web.takes(flight.to.port))
+    }
+
     fn read(&mut self, context: &mut Context, flight: &Flight) {
+        if self.is_for_the_web(flight) {
+            return self.read_from_the_web(context, flight);
+        } else if self.web.as_ref().is_some_and(|web| web.door.is_some()) && flight.to.port != self.line.router.port() {
+            // Its visitor has left meanwhile.
+            return;
+        }
         let Some(process) = &mut self.process else { return };
         self.processor.charge_datagram(context.now);
         process.tell_time(context.now);
@@ -301,6 +328,13 @@ impl Host {
 
     /// Lets the peer and its player answer each other until neither has more to say, and then sends what came of it.
     fn react(&mut self, context: &mut Context) {
+        self.run_peer(context);
+        while context.network.has_doors && self.tend_web(context) {
+            self.run_peer(context);
+        }
+    }
+
+    fn run_peer(&mut self, context: &mut Context) {
         let now = context.now;
         loop {
             self.make_moves(now);
@@ -345,7 +379,10 @@ impl Host {
                     *action = next::shout_for(std::mem::take(action));
                 }
             }
-            self.inputs.extend(self.process.is_some().then_some(Input::Request(CLIENT, request)));
+            match &mut self.web {
+                Some(web) if web.page.is_some() => web.request(now, &request),
+                _ => self.inputs.extend(self.process.is_some().then_some(Input::Request(CLIENT, request))),
+            }
         }
     }
 
@@ -356,9 +393,18 @@ impl Host {
         }
         match effect {
             _ if self.process.is_none() => {}
+            Effect::Transmit { to, datagram } if wire::is_carried(to) => {
+                self.follow_door_call(context);
+                if let Some(web) = &mut self.web {
+                    web.carry(now, to, datagram);
+                }
+            }
             Effect::Transmit { to, datagram } => {
                 self.processor.charge_datagram(now);
-                let is_other = |to: &Endpoint| to.peer != self.line.me && to.peer.index() < network.ids.len();
+                let is_other = |to: &Endpoint| {
+                    (to.peer != self.line.me || self.web.as_ref().is_some_and(|web| web.takes(to.port)))
+                        && to.peer.index() < network.ids.len()
+                };
                 if let Some(to) = address::endpoint(&network.addresses, to).filter(is_other) {
                     self.line.transmit(now, to, datagram, network, &mut context.scratch.sent);
                 }
@@ -386,7 +432,10 @@ impl Host {
         if let Some(guest) = &mut self.guest {
             return guest.replies.push(reply);
         }
-        let reply = reply.decode::<next::Next>();
+        self.hear(now, reply.decode::<next::Next>());
+    }
+
+    fn hear(&mut self, now: Time, reply: Reply) {
         self.recorder.got(now, &reply);
         self.player.hear(now, &reply, &mut self.moves);
         trace::reply(&reply, self.player.sight().map(|sight| sight.position.cell));

@@ -50,7 +50,8 @@ impl Loopback {
 
     /// The key that a start of this machine runs under.
     pub(super) fn key_to_run(&mut self, peer: usize) -> Identity {
-        let (until, secret) = (self.date().as_secs() as u32 + LOAN_S, wire::Hash::of(&wire::encode(&(peer, self.now.0))));
+        let (until, secret) =
+            (self.date().as_secs() as u32 + LOAN_S, wire::Hash::of(&wire::encode(&(peer, self.now.0))));
         let machine = &mut self.machines[peer];
         let (player, world) = (&machine.folder.identity, machine.folder.world.id());
         let Some(page) = &mut machine.page else { return player.clone() };
@@ -82,16 +83,26 @@ impl Loopback {
             CARRIER => (self.door_of(peer)?, stand_in(peer)),
             _ if is_carried(to) => (all.find(|&it| stand_in(it) == to && self.door_of(it) == Some(peer))?, CARRIER),
             _ if !self.machines[peer].has_udp => return None,
-            _ => (all.find(|&it| self.folder(it).addr == to && self.machines[it].has_udp && self.machines[it].is_online)?, from),
+            _ => (
+                all.find(|&it| self.folder(it).addr == to && self.machines[it].has_udp && self.machines[it].is_online)?,
+                from,
+            ),
         };
-        let passes = self.machines[peer].is_online && self.machines[to].is_online && self.machines[to].deaf_to != Some(peer);
+        let passes =
+            self.machines[peer].is_online && self.machines[to].is_online && self.machines[to].deaf_to != Some(peer);
         passes.then_some((to, Delivery::Datagram(from, datagram)))
     }
 }
 
 impl Page {
     /// After a turn of its peer. Returns whether that has been given anything.
-    pub(super) fn attend(&mut self, peer: &mut Peer, (now, date): (Time, u32), key: &Identity, world: wire::Hash) -> bool {
+    pub(super) fn attend(
+        &mut self,
+        peer: &mut Peer,
+        (now, date): (Time, u32),
+        key: &Identity,
+        world: wire::Hash,
+    ) -> bool {
         let questions = peer.take_questions();
         if self.is_closed {
             return false;
@@ -99,7 +110,8 @@ impl Page {
         self.memory = peer.take_memory().unwrap_or(self.memory.clone());
         if let Some((lent, until)) = self.loan.as_mut().filter(|(_, until)| date + LOAN_S > until + 60) {
             *until = date + LOAN_S;
-            return peer.renew_loan(now, Loan::sign(key, world, *lent, *until)) | self.answer(peer, now, key, &questions);
+            return peer.renew_loan(now, Loan::sign(key, world, *lent, *until))
+                | self.answer(peer, now, key, &questions);
         }
         self.answer(peer, now, key, &questions)
     }

@@ -19,7 +19,7 @@ use link::connection::{Caller, Class, Connection, Endpoint, Event, Failure, MTU,
 use packet::{Frame, Hello, Packet};
 use recovery::{Received, Sent};
 use streams::Streams;
-use wire::{Bytes, Malformed, PeerId, Time};
+use wire::{Bytes, Identity, Loan, Malformed, PeerId, Time};
 
 /// QUIC pads the first packet of each of a handshake's flights to this.
 const FLIGHT: usize = 1200;
@@ -28,16 +28,31 @@ const FINISHED: usize = 290;
 const RETRY: usize = 100;
 
 /// One peer's endpoint.
-pub struct Model(pub PeerId);
+pub struct Model(pub Identity);
+
+/// Ours, and the other side's.
+struct Loans([Option<Box<Loan>>; 2]);
+
+impl Model {
+    fn loan(&self) -> Option<Box<Loan>> {
+        self.0.lender().map(|lender| Box::new(lender.loan()))
+    }
+}
+
+fn loan_in(packet: &Packet) -> Option<Box<Loan>> {
+    if let Frame::Loan(loan) = packet.frames().nth(1)? { wire::decode(loan).ok() } else { None }
+}
 
 impl Endpoint for Model {
     fn dial(&mut self, _: Time, _: SessionId, tag: [u8; 8], peer: PeerId) -> Option<Box<dyn Connection>> {
-        Some(Modelled::boxed(true, Stage::Dialling { peer, hello: Hello { from: self.0, tag, token: None } }))
+        let hello = Hello { from: self.0.id(), tag, token: None };
+        Some(Modelled::boxed(true, Stage::Dialling { peer, hello }, Loans([self.loan(), None])))
     }
 
     fn receive(&mut self, _: Time, _: SessionId, origin: u64, bytes: &[u8]) -> Option<Box<dyn Caller>> {
-        let Frame::Hello(hello) = Packet::parse(bytes)?.frames().next()? else { return None };
-        Some(Box::new(Call { me: self.0, origin, hello }))
+        let packet = Packet::parse(bytes)?;
+        let Frame::Hello(hello) = packet.frames().next()? else { return None };
+        Some(Box::new(Call { me: self.0.id(), origin, hello, loans: Loans([self.loan(), loan_in(&packet)]) }))
     }
 }
 
@@ -45,6 +60,7 @@ struct Call {
     me: PeerId,
     origin: u64,
     hello: Hello,
+    loans: Loans,
 }
 
 impl Caller for Call {
@@ -65,7 +81,7 @@ impl Caller for Call {
     }
 
     fn accept(self: Box<Self>, _: Time, _: &mut Vec<u8>) -> Result<Box<dyn Connection>, Failure> {
-        Ok(Modelled::boxed(false, Stage::Answering { me: self.me, peer: self.hello.from }))
+        Ok(Modelled::boxed(false, Stage::Answering { me: self.me, peer: self.hello.from }, self.loans))
     }
 }
 
@@ -87,6 +103,7 @@ enum Stage {
 struct Modelled {
     is_dialler: bool,
     stage: Stage,
+    loans: Loans,
     /// How often the stage's flight has been sent, and when last: `None` if it is due. Flights have no packet numbers.
     flights: u32,
     flight_sent: Option<Time>,
@@ -101,11 +118,12 @@ struct Modelled {
 }
 
 impl Modelled {
-    fn boxed(is_dialler: bool, stage: Stage) -> Box<Self> {
+    fn boxed(is_dialler: bool, stage: Stage, loans: Loans) -> Box<Self> {
         let (sent, received, streams) = Default::default();
         Box::new(Self {
             is_dialler,
             stage,
+            loans,
             flights: 0,
             flight_sent: None,
             probes: 0,
@@ -127,7 +145,10 @@ impl Modelled {
                 self.outcome = Some(Event::Failed(Failure::Other("another peer has answered".into())));
                 return false;
             }
-            (Stage::Dialling { peer, .. }, Some(Frame::Welcome(_))) => (Stage::Finishing, Some(peer)),
+            (Stage::Dialling { peer, .. }, Some(Frame::Welcome(_))) => {
+                self.loans.0[1] = loan_in(packet);
+                (Stage::Finishing, Some(peer))
+            }
             (Stage::Answering { peer, .. }, Some(Frame::Finished(_))) => (Stage::Open, Some(peer)),
             (Stage::Finishing, _) if !packet.is_handshake => (Stage::Open, None),
             (Stage::Open, first) => return !packet.is_handshake || matches!(first, Some(Frame::Finished(_))),
@@ -205,6 +226,9 @@ impl Connection for Modelled {
         packet::begin(bytes, flight.is_some());
         if let Some(flight) = flight {
             flight.write(bytes);
+            if let (Frame::Hello(_) | Frame::Welcome(_), Some(loan)) = (flight, &self.loans.0[0]) {
+                Frame::Loan(&wire::encode(loan)).write(bytes);
+            }
             (self.flights, self.flight_sent) = (self.flights + 1, Some(now));
         }
         self.received.ack(now, self.rtt()).into_iter().for_each(|ack| Frame::Ack(ack).write(bytes));
@@ -220,6 +244,10 @@ impl Connection for Modelled {
         }
         let number = if has_frames || flight.is_none() { self.sent.take_number() } else { 0 };
         packet::finish(bytes, number, if is_padded { FLIGHT } else { 0 });
+    }
+
+    fn loan(&self) -> Option<Loan> {
+        self.loans.0[1].as_deref().copied()
     }
 
     fn next_wake(&mut self) -> Time {

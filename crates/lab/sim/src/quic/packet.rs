@@ -29,6 +29,8 @@ pub enum Frame<'a> {
         class: Class,
         limit: u64,
     },
+    /// A visitor's, behind its hello or its welcome.
+    Loan(#[serde(serialize_with = "whole")] &'a [u8]),
 }
 
 /// Left to itself, serde writes a slice one byte at a time.

@@ -57,7 +57,7 @@ fn run(work: Work, is_modelled: bool, seed: u64, outcome: &mut Outcome) {
     let contacts = [0, 1].map(|n| Contact::new(identities[n].id(), SocketAddr::from(([10, 0, 0, 1 + n as u8], 1))));
     let mut peers = identities.map(|identity| {
         let mut links = Links::new(&identity, &world, rules::id(), rng.fork(), Time(0));
-        is_modelled.then(|| links.set_endpoint(Box::new(Model(identity.id()))));
+        is_modelled.then(|| links.set_endpoint(Box::new(Model(identity.clone()))));
         links.set_max_kbit(Time(0), Some(5000));
         links
     });

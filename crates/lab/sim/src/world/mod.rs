@@ -30,6 +30,7 @@ const FEED_EVERY: Duration = Duration::from_secs(1);
 const METER_EVERY: Duration = Duration::from_secs(10);
 /// An invite names others too, in case its maker has left.
 const SPARE_CONTACTS: usize = 4;
+const SPARE_DOORS: usize = 3;
 /// The largest world that runs the real QUIC unless it is told otherwise.
 const MAX_REAL_QUIC: u32 = 4000;
 
@@ -104,7 +105,9 @@ impl Sim {
         let has_liars = scenario.events.iter().any(|event| matches!(event.kind, Kind::Lie { .. }));
         let Options { scripted, real_signatures, .. } = sim.options;
         sim.engine.network.models_signatures = !(real_signatures || scripted || has_liars);
-        sim.make_homes(PeerNo(scenario.peers.online - 1));
+        sim.engine.network.has_doors = sim.population.doors().next().is_some();
+        sim.engine.network.least_delay = stage::Path::least_delay(&sim.population);
+        sim.make_homes(sim.population.first().last().unwrap_or_default());
         if scenario.world.start == Start::Seeded {
             sim.seed();
         }
@@ -241,6 +244,10 @@ impl Sim {
         judging::seeded(&world).for_each(|cell| self.judge.observe(Time(0), cell));
         let back_up = options.scripted || population.scenario().needs_old_disks();
         self.engine.with_all(|host, context| {
+            if population.is_visitor(host.no()) {
+                host.open_page(context, population, None, wire::Data(peer::visitors_memory(world.lineage(host.no()))));
+                return None;
+            }
             let disk = world.disk(host.no());
             let contents = Contents::new(disk.records, disk.chunks.into_iter().map(|(chunk, _)| chunk));
             host.disk = Disk::seeded(contents, disk.mark, back_up);
@@ -255,7 +262,8 @@ impl Sim {
     /// The inviter's own invite, or if it cannot give one just now, what it would have given earlier.
     fn invite_from(&mut self, inviter: PeerNo) -> Invite {
         let made = self.engine.with(inviter, |host, context| host.make_invite(context));
-        let is_open = |peer: &PeerNo| self.population.traits(*peer).nat == Nat::Open;
+        let is_open =
+            |peer: &PeerNo| self.population.traits(*peer).nat == Nat::Open && !self.population.is_visitor(*peer);
         let open = self.peers().filter(|peer| *peer != inviter).filter(is_open);
         let (up, down): (Vec<_>, Vec<_>) = open.partition(|peer| self.engine.host(*peer).has_process());
         // Nobody can call a maker behind a NAT, so it has always named somebody else.
@@ -267,7 +275,12 @@ impl Sim {
             let own = self.lineage(inviter).filter(|lineage| lineage.depth() < wire::MAX_DEPTH);
             let (maker, lineage) = own.map_or_else(|| (FOUNDER, self.population.lineage(FOUNDER)), |it| (inviter, it));
             let cell = self.cell_of(inviter).unwrap_or(CellId(0));
-            self.population.written_invite((maker, &lineage), self.invites, cell, contacts.collect())
+            let doors = self.population.doors_near(inviter).into_iter().take(SPARE_DOORS);
+            let doors = doors.map(|door| self.population.door(self.contact(door), door)).collect();
+            Invite {
+                doors,
+                ..self.population.written_invite((maker, &lineage), self.invites, cell, contacts.collect())
+            }
         })
     }
 

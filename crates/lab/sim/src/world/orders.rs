@@ -21,6 +21,11 @@ impl Sim {
             self.judge.observe(now, happening);
         }
         match order {
+            Order::Crash { peer, .. } | Order::Pause(peer) | Order::Vanish(peer) => self.tell_visitors_of(peer, false),
+            Order::Resume(peer) => self.tell_visitors_of(peer, true),
+            _ => {}
+        }
+        match order {
             Order::Start { peer, arrival, inviter } => self.start(peer, arrival, inviter),
             Order::Terminate(peer) => self.engine.with(peer, |host, context| host.terminate(context)),
             Order::Vanish(peer) => self.vanish(peer),
@@ -62,6 +67,13 @@ impl Sim {
     }
 
     fn start(&mut self, peer: PeerNo, arrival: Arrival, inviter: PeerNo) {
+        if self.population.is_visitor(peer) {
+            let invite = (arrival == Arrival::New).then(|| self.invite_from(inviter));
+            let invite = invite.map(|own| self.population.first_invite(peer, own));
+            return self
+                .engine
+                .with(peer, |host, context| host.open_page(context, &self.population, invite, Default::default()));
+        }
         let host = self.engine.host(peer);
         let knows_nobody = host.disk.contents.records.is_empty();
         let origin = match arrival {
@@ -81,6 +93,15 @@ impl Sim {
             host.boot(context, &self.population, origin, self.options.planted);
         });
         self.rendezvous.iter_mut().for_each(|rendezvous| rendezvous.on_start(self.engine.now(), peer));
+    }
+
+    /// Their recorders, that is. The pages find out for themselves.
+    fn tell_visitors_of(&mut self, door: PeerNo, is_there: bool) {
+        if self.population.is_door(door) {
+            self.engine.with_all(|host, context| {
+                (host.visits() == Some(door)).then(|| host.recorder.has_a_door(context.now, is_there))
+            });
+        }
     }
 
     fn vanish(&mut self, peer: PeerNo) {

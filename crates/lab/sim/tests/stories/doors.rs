@@ -244,3 +244,30 @@ fn a_banned_visitor_is_out_at_every_door() {
     }
     assert!(matches!(world.status(again).admission, protocol::Admission::Banned { .. }));
 }
+
+#[test]
+fn the_promises_hold_for_visitors_and_the_blocked_while_doors_crash_pause_and_are_cut_off() {
+    let event = |at, kind| {
+        format!("[[event]]\nat = '{at}s'\nkind = '{kind}'\nwho = {{ of = 'doors', count = 1 }}\nfor = '10s'\n")
+    };
+    let text = format!(
+        "warmup = '15s'\nduration = '50s'\nworld.cell_kb = 20\nplayers.visitors = 0.3\nchurn.median_session = '3m'\n\
+         [peers]\nonline = 40\ndoors = 0.075\nnat = [[0.3, 'open'], [0.3, 'cone'], [0.2, 'symmetric'], [0.2, 'blocked']]\n{}{}{}",
+        event(2, "crash"),
+        event(17, "pause"),
+        event(32, "partition"),
+    );
+    for model_quic in [false, true] {
+        let scenario = stage::Scenario::parse(&text, Default::default()).unwrap();
+        let setup = stage::judging::setup(&scenario, "doors", judge::Mode::Sim, String::new());
+        let options = driftmoor_sim::Options { model_quic: Some(model_quic), ..Default::default() };
+        let mut sim = driftmoor_sim::Sim::new(&scenario, setup, options).unwrap();
+        sim.play(|_| {});
+        let report = sim.finish().unwrap();
+        let figure = |name| report.figure(name).unwrap_or(f64::INFINITY);
+        let summary = report.summary();
+        assert!(report.violations().is_empty(), "{summary}");
+        assert!(figure("door_switch_ms.count") > 0.0 && figure("door_switch_ms.max") < 5000.0, "{summary}");
+        assert!(figure("visitor_seen_ms.p50") < 250.0 && figure("blocked_seen_ms.p50") < 250.0, "{summary}");
+    }
+}

@@ -35,7 +35,7 @@ fn every_peer_finds_out_what_it_is_behind_and_the_hidden_name_an_open_go_between
         let expected = match nat(&sim, peer) {
             Nat::Open => (Reach::Open, None),
             Nat::Cone => (Reach::Cone, Some(Nat::Open)),
-            Nat::Symmetric => (Reach::Symmetric, Some(Nat::Open)),
+            Nat::Symmetric | Nat::Blocked => (Reach::Symmetric, Some(Nat::Open)),
         };
         assert_eq!((status.reach, status.go_between.map(|id| nat(&sim, sim.number(id)))), expected, "{peer}");
     }

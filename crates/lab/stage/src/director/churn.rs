@@ -19,11 +19,16 @@ impl Director {
         for _ in population.first() {
             let peer = self.roster.enrol();
             self.roster[peer].always_on = population.is_always_on(peer);
+            self.roster[peer].is_visitor = population.is_visitor(peer);
             match scenario.world.start {
                 Start::Seeded => self.seat_in_mid_session(peer),
                 Start::Founded if peer == PeerNo(0) => {
                     self.seat_in_mid_session(peer);
                     self.plan(Time(0), Task::Found);
+                }
+                // Before anybody needs one.
+                Start::Founded if population.is_door(peer) => {
+                    self.plan(Time(0) + scenario.warmup.0 / 4 / scenario.peers.online, Task::Invite(peer));
                 }
                 Start::Founded => {
                     self.plan(Time(0) + scenario.warmup.0 / 2 * peer.0 / scenario.peers.online, Task::Invite(peer));
@@ -91,14 +96,15 @@ impl Director {
 
     pub(super) fn start(&mut self, peer: PeerNo, arrival: Arrival) {
         let rng = &mut self.session_rng("inviter", peer);
-        let running = |life: &Life| life.process == Process::Running;
+        self.roster[peer].is_visitor = self.population.is_visitor(peer);
+        let running = |life: &Life| life.process == Process::Running && !life.is_visitor;
         let joined = |life: &Life| running(life) && life.since_s + JOINED_AFTER_S <= self.now.0 as f64 / 1e6;
         let is_chained = arrival == Arrival::New && self.population.scenario().peers.invites == Invites::Chained;
         let previous = || self.roster.members().iter().copied().filter(|it| running(&self.roster[*it])).max();
         let inviter = (is_chained.then(previous).flatten())
             .or_else(|| self.roster.draw(rng, joined))
             .or_else(|| self.roster.draw(rng, running))
-            .or_else(|| self.roster.draw(rng, |_| true));
+            .or_else(|| self.roster.draw(rng, |life| !life.is_visitor));
         self.roster[peer].process = Process::Running;
         self.install_on_arrival(peer, arrival);
         self.orders.push(Order::Start { peer, arrival, inviter: inviter.unwrap_or_default() });

@@ -48,6 +48,7 @@ pub(super) struct Life {
     /// When this session began, in seconds of the run: before its start for the first peers.
     pub since_s: f64,
     pub always_on: bool,
+    pub is_visitor: bool,
     pub has_next_release: bool,
     pub process: Process,
     pub afflictions: Vec<(Occasion, Affliction)>,

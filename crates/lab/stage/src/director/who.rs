@@ -11,7 +11,11 @@ impl Director {
     pub(super) fn choose(&self, who: &Who, occasion: Occasion, groups: &dyn Groups) -> Vec<PeerNo> {
         let groups = self.groups_of(who, groups);
         let mut pool: Vec<PeerNo> = match &who.of {
-            Pool::Peers | Pool::Oldest => self.running().collect(),
+            Pool::Peers | Pool::Oldest => {
+                self.running().filter(|it| !self.population.is_door(*it) && !self.roster[*it].is_visitor).collect()
+            }
+            Pool::Doors => self.running().filter(|peer| self.population.is_door(*peer)).collect(),
+            Pool::Visitors => self.running().filter(|peer| self.roster[*peer].is_visitor).collect(),
             Pool::Region(name) => {
                 let regions = &self.population.scenario().network.regions;
                 self.running().filter(|peer| regions[self.population.traits(*peer).region].name == *name).collect()
@@ -57,7 +61,8 @@ impl Director {
 
     fn groups_of(&self, who: &Who, groups: &dyn Groups) -> Vec<Group> {
         let cells = match (&who.of, who.cell) {
-            (Pool::Peers | Pool::Oldest | Pool::Region(_) | Pool::Continent(_) | Pool::Line(_), _) => Vec::new(),
+            (Pool::Peers | Pool::Oldest | Pool::Doors | Pool::Visitors, _) => Vec::new(),
+            (Pool::Region(_) | Pool::Continent(_) | Pool::Line(_), _) => Vec::new(),
             (_, None) => groups.occupied(),
             (_, Some(CellChoice::Popular(rank))) => vec![self.population.popularity().ranked()[rank as usize - 1]],
             (_, Some(CellChoice::Crowd)) => self.latest_crowd.into_iter().collect(),

@@ -110,7 +110,8 @@ impl Path {
     pub fn least_delay(population: &Population) -> Duration {
         let scenario = population.scenario();
         let of_classes = scenario.peers.lines.iter().filter_map(|line| Some(line.last_mile_ms?.0));
-        Self::of(2.0 * of_classes.fold(scenario.network.last_mile_ms.0, f64::min)).delay()
+        let of_doors = population.doors().next().map(|_| crate::doors::LAST_MILE_MS);
+        Self::of(2.0 * of_classes.chain(of_doors).fold(scenario.network.last_mile_ms.0, f64::min)).delay()
     }
 
     fn of(delay_ms: f64) -> Self {

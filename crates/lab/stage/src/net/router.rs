@@ -49,6 +49,10 @@ impl Router {
         Self { nat, port: 0, mappings: Map::default(), last_port: 0, next_sweep: Time(0), filters_by_address: false }
     }
 
+    pub fn passes_udp(&self) -> bool {
+        self.nat != Nat::Blocked
+    }
+
     /// Where the peer behind it listens.
     pub fn port(&self) -> u16 {
         self.port
@@ -82,6 +86,8 @@ impl Router {
     pub fn inbound(&mut self, now: Time, from: Endpoint, port: u16) -> bool {
         if self.nat == Nat::Open {
             return port == self.port;
+        } else if self.nat == Nat::Blocked {
+            return false;
         }
         let is_open = |mapping: &Mapping| mapping.port == port && now < mapping.expires;
         let mapping = self.mappings.get_mut(&from).filter(|mapping| is_open(mapping));

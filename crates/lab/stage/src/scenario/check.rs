@@ -87,6 +87,12 @@ impl Scenario {
         }
         within("players.actions_per_s", [players.actions_per_s], RATE)?;
         within("players.affinity", [players.affinity], SHARE)?;
+        within("players.visitors", [players.visitors], SHARE)?;
+        within("peers.doors", [peers.doors], SHARE)?;
+        within("peers.door_mbit", [peers.door_mbit], 0.01..=1e6)?;
+        if players.visitors > 0.0 && peers.doors == 0.0 {
+            return Err("`players.visitors` needs `peers.doors`".into());
+        }
         within("players.zipf", [players.zipf], 0.0..=100.0)?;
         shares("players.mix", players.mix.shares().into_iter())
     }

@@ -145,6 +145,8 @@ pub enum Pool {
     Hosts,
     Followers,
     Oldest,
+    Doors,
+    Visitors,
     Region(String),
     Continent(String),
     Line(String),

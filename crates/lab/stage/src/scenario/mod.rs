@@ -93,6 +93,12 @@ pub struct Peers {
     pub always_on: u32,
     /// So many more come with an invite that admits nobody, and keep running.
     pub turned_away: u32,
+    /// This share of `online`, and at least two on each continent, are doors, on top of the rest.
+    #[serde(skip_serializing_if = "is_none")]
+    pub doors: f64,
+    /// A door's line, both ways.
+    #[serde(skip_serializing_if = "is_usual_door_line")]
+    pub door_mbit: f64,
     pub invites: Invites,
     pub uplink_mbit: Shares<f64>,
     pub downlink_mbit: Shares<f64>,
@@ -209,6 +215,9 @@ pub struct Players {
     /// The share of players whose haunt is drawn from their own continent's band of the map.
     #[serde(skip_serializing_if = "is_none")]
     pub affinity: f64,
+    /// The share of `online` that runs no peer, and plays through a door.
+    #[serde(skip_serializing_if = "is_none")]
+    pub visitors: f64,
     pub mix: Mix,
     /// The share of the mix's deeds in whose place a player shapes the ground. With any, a cell's bulk is its ground.
     #[serde(skip_serializing_if = "is_none")]
@@ -216,6 +225,12 @@ pub struct Players {
     /// With this, a player who would say something paints a mural of so many bytes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub paint_bytes: Option<u16>,
+}
+
+const DOOR_MBIT: f64 = 100.0;
+
+fn is_usual_door_line(mbit: &f64) -> bool {
+    *mbit == DOOR_MBIT
 }
 
 fn is_none(share: &f64) -> bool {
@@ -364,6 +379,8 @@ impl Default for Peers {
             online: 40_000,
             always_on: 0,
             turned_away: 0,
+            doors: 0.0,
+            door_mbit: DOOR_MBIT,
             invites: Invites::Spread,
             uplink_mbit: vec![(0.10, 3.0), (0.80, 10.0), (0.10, 17.0)],
             downlink_mbit: vec![(1.0, 50.0)],
@@ -429,6 +446,6 @@ impl Default for Week {
 impl Default for Players {
     fn default() -> Self {
         let mix = Mix { walk: 0.55, gather: 0.20, craft: 0.06, build: 0.04, trade: 0.05, say: 0.07, cross: 0.03 };
-        Self { actions_per_s: 1.0, zipf: 0.7, affinity: 0.0, mix, reshape: 0.0, paint_bytes: None }
+        Self { actions_per_s: 1.0, zipf: 0.7, affinity: 0.0, visitors: 0.0, mix, reshape: 0.0, paint_bytes: None }
     }
 }

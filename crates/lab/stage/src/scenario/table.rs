@@ -179,14 +179,16 @@ impl TryFrom<WhoTable> for Who {
             "hosts" => Pool::Hosts,
             "followers" => Pool::Followers,
             "oldest" => Pool::Oldest,
+            "doors" => Pool::Doors,
+            "visitors" => Pool::Visitors,
             other => match other.split_once(':') {
                 Some(("region", name)) => Pool::Region(name.into()),
                 Some(("continent", name)) => Pool::Continent(name.into()),
                 Some(("line", name)) => Pool::Line(name.into()),
                 _ => {
                     return Err(format!(
-                        "unknown `of` \"{other}\", expected peers, coordinators, hosts, followers, oldest, region:NAME, \
-                         continent:NAME or line:NAME"
+                        "unknown `of` \"{other}\", expected peers, coordinators, hosts, followers, oldest, doors, visitors, \
+                         region:NAME, continent:NAME or line:NAME"
                     ));
                 }
             },
@@ -220,6 +222,8 @@ impl From<&Who> for WhoTable {
             Pool::Hosts => "hosts".into(),
             Pool::Followers => "followers".into(),
             Pool::Oldest => "oldest".into(),
+            Pool::Doors => "doors".into(),
+            Pool::Visitors => "visitors".into(),
             Pool::Region(name) => format!("region:{name}"),
             Pool::Continent(name) => format!("continent:{name}"),
             Pool::Line(name) => format!("line:{name}"),

@@ -132,10 +132,7 @@ impl Play {
         self.logins.entry(player.id).or_insert(1);
         let cell = CellId(if self.rng.bool() { 0 } else { 3 });
         let start = Start { name: draw::text(&mut self.rng), cell, beside: Some(self.keys[0].id()) };
-        (
-            self.home_of(player.id),
-            vec![Command::OldRegister { player, login: Login::new(1, [0; 8]), start }],
-        )
+        (self.home_of(player.id), vec![Command::OldRegister { player, login: Login::new(1, [0; 8]), start }])
     }
 
     /// Takes some transfer a step further, or repeats its delivery.

@@ -84,7 +84,12 @@ impl Replica {
         players.sort_unstable();
         players.dedup();
         let events = state.events();
-        let code_for = |player| Some((KeyTag::of(player), env.net.code_for(player, state.last_session(player).map(|it| it.login), cell, &events)?));
+        let code_for = |player| {
+            Some((
+                KeyTag::of(player),
+                env.net.code_for(player, state.last_session(player).map(|it| it.login), cell, &events)?,
+            ))
+        };
         Some(WordTalk::Events(events, players.into_iter().filter_map(code_for).collect()))
     }
 
