@@ -47,6 +47,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The second rung: 40,000 real peers](second-rung.md)
 - [Hidden peers that took themselves for open](hidden-peers-that-seemed-open.md)
 - [Forwarders that lie on the way](forwarders.md)
+- [Doors: playing with no UDP, or with only a browser](doors.md)
 - [Quick checks](quick-checks.md)
 - [Fuzzing](fuzzing.md)
 - [Rules that are cheap to broadcast and hard to break by accident](game-rules.md)

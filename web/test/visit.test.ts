@@ -55,7 +55,7 @@ function linkTo(door: keyof typeof DOORS): string {
 }
 
 const chat = (): string[] =>
-  JSON.parse(run("Ada", "look", "--json")).scene.view.chat.map(
+  JSON.parse(run("Ada", "look", "--json")).view.chat.map(
     (it: { name: string; text: string }) => `${it.name}: ${it.text}`,
   );
 

@@ -31,7 +31,7 @@ pub struct Link {
     pub is_caller: bool,
     /// The layers above say that it belongs to the world.
     pub is_admitted: bool,
-    /// Its last session was opened by a door, with this key.
+    /// The session on which it was last heard was opened by a door, with this key.
     pub lent_key: Option<Box<PeerId>>,
     pub card: Option<Card>,
     pub card_at: Time,

@@ -123,10 +123,10 @@ impl Links {
     pub fn inject(&mut self, now: Time, from: Contact, packet: Packet) {
         let is_first = self.table.get(from.id).is_none_or(|link| link.is_lost());
         let (path, packets) = (Path::Direct(from.addr), vec![packet]);
-        self.arrive(now, Arrival { from, path, is_first, is_validated: true, echo: None, packets });
+        self.arrive(now, Arrival { from, path, is_first, is_validated: true, echo: None, lent_key: None, packets });
     }
 
-    fn arrive(&mut self, now: Time, Arrival { from, path, is_first, is_validated, echo, packets }: Arrival) {
+    fn arrive(&mut self, now: Time, Arrival { from, path, is_first, is_validated, echo, lent_key, packets }: Arrival) {
         if self.uplink.hear(now) {
             self.probe_soon(now);
             self.review_uplink(now);
@@ -138,6 +138,9 @@ impl Links {
         let Some(slot) = self.link_within(MAX_CALLERS, now, &from) else { return };
         let link = &mut self.table[slot];
         link.is_caller |= is_stranger;
+        if link.lent_key.as_deref() != lent_key.as_ref() {
+            link.lent_key = lent_key.map(Box::new);
+        }
         if let Some(leaver) = link.twins.leaver(now).filter(|&leaver| leaver != from.addr) {
             link.twins.ungreeted = is_first.then(|| Box::new(path)).or(link.twins.ungreeted.take());
             return self.transport.prefer(from.id, leaver);
@@ -223,7 +226,6 @@ impl Links {
     fn greet(&mut self, now: Time, slot: Slot, path: Path, is_stranger: bool) {
         self.take_path(now, slot, path);
         let link = &mut self.table[slot];
-        link.lent_key = self.transport.loan_of(link.id()).map(|loan| Box::new(loan.key));
         (link.unanswered, link.called_at) = (0, is_stranger.then_some(now));
         if is_stranger && !link.is_direct() && self.outside.reach == Reach::Open {
             self.doubt_reach(now);

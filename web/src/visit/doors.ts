@@ -162,6 +162,7 @@ class Line implements Socket {
   /** Once the player is in play, the door has its login and gets no other. */
   private isLoggedIn = false;
   private silence?: ReturnType<typeof setTimeout>;
+  private heardAt = 0;
   private pulsedAt = 0;
   private lentAt = 0;
   private readonly full = new Set<string>();
@@ -189,6 +190,7 @@ class Line implements Socket {
     this.say({ type: "door_visit", player: key.player, loan, invite, name, last_login: lastLogin, memory });
     this.pulsedAt = this.lentAt = Date.now();
     this.awaitPulse(at);
+    document.addEventListener("visibilitychange", this.onWaking);
     this.doors.set(at);
   }
 
@@ -205,7 +207,11 @@ class Line implements Socket {
     this.send(JSON.stringify(message));
   }
 
+  /** A locked phone's timers stand still, and its door has long given it up. */
+  private readonly onWaking = () => Date.now() - this.heardAt > SILENCE_MS && this.end();
+
   private leave(): void {
+    document.removeEventListener("visibilitychange", this.onWaking);
     clearTimeout(this.silence);
     if (!this.at) return;
     this.at.socket.onmessage = this.at.socket.onclose = null;
@@ -226,6 +232,7 @@ class Line implements Socket {
 
   /** The second timer lets a page that was itself held up read what has come. */
   private awaitPulse(at: Reached): void {
+    this.heardAt = Date.now();
     clearTimeout(this.silence);
     this.silence = setTimeout(() => (this.silence = setTimeout(() => this.giveUp(at), 50)), SILENCE_MS);
   }

@@ -19,8 +19,8 @@ impl Loans {
         Self { date: Duration::ZERO, world: world.id(), by_session: Map::default() }
     }
 
-    pub fn includes(&self, id: SessionId) -> bool {
-        self.by_session.contains_key(&id)
+    pub fn key_of(&self, id: SessionId) -> Option<PeerId> {
+        self.by_session.get(&id).map(|loan| loan.key)
     }
 
     fn has_lapsed(&self, loan: &Loan) -> bool {
@@ -37,14 +37,6 @@ impl Transport {
         }
         self.loans.by_session.insert(id, loan);
         Ok(())
-    }
-
-    /// That of the session in use.
-    pub fn loan_of(&self, peer: PeerId) -> Option<&Loan> {
-        if self.loans.by_session.is_empty() {
-            return None;
-        }
-        self.loans.by_session.get(self.peers.get(&peer)?.last()?)
     }
 
     pub fn renew_loan(&mut self, peer: PeerId, loan: Loan) {

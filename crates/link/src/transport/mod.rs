@@ -112,6 +112,8 @@ pub struct Arrival {
     /// It has [shown](validation) that the peer is now at this address.
     pub is_validated: bool,
     pub echo: Option<Echo>,
+    /// The key that opened its session, if that was a door's.
+    pub lent_key: Option<PeerId>,
     pub packets: Vec<Packet>,
 }
 
@@ -569,7 +571,7 @@ impl Transport {
         let sessions = self.peers.get_mut(&peer).filter(|_| peer < self.me && !packets.is_empty());
         sessions.into_iter().for_each(|sessions| sessions.sort_by_key(|&other| other == id));
         let (from, echo) = (Contact::new(peer, source.addr), datagram.header.echo(now).filter(|_| is_on_path));
-        Ok((Some(Arrival { from, path: source.path, is_first: !was_open, is_validated, echo, packets }), others))
+        Ok((Some(Arrival { from, path: source.path, is_first: !was_open, is_validated, echo, lent_key: self.loans.key_of(id), packets }), others))
     }
 
     /// Returns whether QUIC took the packet for the peer's.

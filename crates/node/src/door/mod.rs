@@ -145,7 +145,9 @@ async fn page(State(door): State<Arc<Door>>, uri: Uri) -> Response {
             (header::CACHE_CONTROL, kept),
             (header::REFERRER_POLICY, "no-referrer"),
         ];
-        response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        for (name, value) in headers {
+            response.headers_mut().insert(name, HeaderValue::from_static(value));
+        }
     }
     response
 }

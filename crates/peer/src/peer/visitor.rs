@@ -12,7 +12,7 @@ use super::Peer;
 use crate::cell::{Mail, Matter, Whereabouts};
 use crate::disk::Record;
 use crate::lineages::Bans;
-use crate::message::Message;
+use crate::message::{Message, Needs, RouteTalk};
 use crate::{ClientId, Key};
 
 type Asker = (ClientId, Tag);
@@ -61,6 +61,15 @@ pub(super) fn concerns_a_visitor(message: &Message) -> bool {
     use Message::{Append, Compare, Copies, Deposit, Doors, Friends, Group, Offer, Seat, Signing, Vetting};
     !matches!(message, Seat(..) | Offer(..) | Group(..) | Append(..) | Signing(..) | Vetting(..) | Compare(..))
         && !matches!(message, Deposit { .. } | Friends { .. } | Copies(_) | Doors(_))
+}
+
+/// The visitor's key may have seats, through an installed peer. A loan gives a door no say in those.
+pub(super) fn may_come_from_a_door(message: &Message) -> bool {
+    concerns_a_visitor(message)
+        && message.needs() != Needs::Seat
+        && message.speaks_for().is_none()
+        && !matches!(message, Message::Route(_, RouteTalk::Here(_) | RouteTalk::Checked(..)))
+        && !matches!(message, Message::Overlay(overlay::Message::Answer { value: Some(_), .. }))
 }
 
 impl Peer {

@@ -1,0 +1,57 @@
+# Doors: playing with no UDP, or with only a browser
+
+## The problem
+
+Two kinds of friends could not play at all. One sits on a network that passes only TCP, often only to port 443 or through a proxy: `join` there
+timed out. The other has a phone and a link, and nothing installed. [The guide](../docs/DOORS.md) says what was built. This says why.
+
+## A peer without UDP
+
+| option | for | against |
+| --- | --- | --- |
+| **A forwarder with one more carrier** (chosen) | Sessions, sealing, limits and the choice of path stay as they are. The door reads nothing, so any door will do. The choice of carrier is in `link`, so the simulator runs it. | QUIC runs inside TCP, so one lost segment holds up every session of that peer. |
+| A public UDP port for each peer, as TURN gives | Others need not know that it is carried. | The door becomes an open relay to any address, and needs a range of open ports. |
+| Sessions over TCP, with no QUIC | No double recovery. | A second transport, with its own handshake, limits and bugs. |
+
+Only the first was built. The door gives each WebSocket an address in 240.0.0.0/5, which no real datagram can come from, so the rest of `link` sees one more caller.
+
+**Wrong guess:** that a newcomer would be in as soon as its door answered. It took 5.7 s in the story, because its first messages waited on dials to the
+invite's UDP addresses, which had to fail first. Now a session through the door inherits what waited on those dials.
+
+## Where a visitor's peer runs
+
+| option | for | against |
+| --- | --- | --- |
+| **One peer for each visitor, in the door, with no disk and no seats** (chosen) | It is the player's own code, so the five promises, bans and probation hold by the same lines. Hosts meet an ordinary caller. | A UDP port and sessions for each visitor. Two visitors in one cell each receive its entries. |
+| Many players in the door's one peer | Shared sessions and replicas, so it is the cheapest when visitors stand together. | Every message of a player names its sender by the session. All of them, and every limit by sender, would change. |
+| The peer in the page, as WebAssembly | The door could not act for the visitor at all. | Megabytes to load, a whole replica on a phone's battery, and several times the traffic. A locked phone stops it. |
+
+Only the first was built. FIGURES
+
+**Wrong guesses:**
+
+- That leaving a visitor out of the overlay's joins would keep it out of routing tables. Showing its standing put it there too.
+- That two doors could tell each other of themselves as soon as they met. Each was not yet admitted, so neither knew whether to trust the other, and pages
+  had no third door to turn to. They now speak once both standings are shown.
+
+## The key
+
+The page keeps the lasting key. A *loan*, signed by it, lets a key of the door's open sessions for ten minutes. The page signs each login, which names the lent key,
+and the cell then takes actions signed by that key until the next login. The alternative was to put the loan into every action's signature: nothing in the cell's state,
+but over 100 more bytes and a second signature to check on each action, and no fence.
+
+The page is a signing oracle with a list: logins that it has allowed, mail and reports. It signs no invite, permit, order or loan on request.
+
+### A key must cost work, and a phone must make it
+
+A guarded world asks about 65,000 tries of a key. Measured in Chromium on one core of a machine at a load of about 60 on 32:
+
+| way | one try | mean wait on one core |
+| --- | --- | --- |
+| WebCrypto's `generateKey`, which plain HTTP lacks | 505 µs | 33 s |
+| A new seed each try, in JavaScript | 617 µs | 40 s |
+| **Stepping** (chosen): add the base point, and share one inversion among many tries | 17 to 18 µs | 1.2 s |
+
+The first two were built, and the first test in a browser timed out on them. Excusing visitors from the work would have let anybody make free keys, and letting
+the door do it would have given it the key. A stepped key is a seed and a count, so `wire::SigningKey` reads those too, and it can move to an installed peer.
+Anybody could always step like this, so the work was never dearer than that for somebody who wanted many keys.
