@@ -311,7 +311,7 @@ fn open_outside(folder: &Folder, peer: PeerId, world: &World, marks: Marks, stat
         let at_state = |cause| store::Error::Io { path: state.clone(), cause };
         once_there_is_room(|| CounterFile::open(&state, peer, world.id()).map_err(at_state)).inspect_err(warn).ok()
     });
-    Ok(Outside { mark: Some(mark), counter })
+    Ok(Outside { mark: Some(mark), counter, hardware: store::Hardware::of_this_machine() })
 }
 
 pub fn fresh_profile(rules: RulesId, world: World, invite: Option<Invite>) -> Profile {

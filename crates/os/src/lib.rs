@@ -240,6 +240,11 @@ pub fn default_gateway() -> Option<Ipv4Addr> {
     system::default_gateway()
 }
 
+/// Names of this machine's parts that are on no disk, so that a clone of its disk has others. None where they are not known.
+pub fn hardware() -> Vec<String> {
+    system::hardware()
+}
+
 /// Has all threads allocate from one heap, so that what a start has freed is used again. The GNU C library would give each its
 /// own, which costs a peer 1.5 MB. Call it before any thread is started.
 pub fn share_one_heap() {

@@ -50,7 +50,7 @@ pub use copies::Copies;
 pub use disk::{Committer, Contents, Disk};
 pub use error::Error;
 pub use folder::{Dht, Discovery, Folder, Profile, finish_founding, left_of_a_world, read_identity, read_profile};
-pub use guard::{CounterFile, MarkFile, Marks, Outside};
+pub use guard::{CounterFile, Hardware, MarkFile, Marks, Outside};
 pub use loan::Loan;
 pub use log::{Log, News, Tail, read_whole};
 pub use quota::{limit_to_follow, taken_by_folder};

@@ -35,7 +35,7 @@ fn open(dir: &Path, marks: &Path) -> (Disk, Contents, Receiver<Input>) {
     let folder = Folder::lock(dir).unwrap();
     let (sender, done) = channel();
     let peer = driftmoor_store::read_identity(dir).unwrap().unwrap().id();
-    let outside = Outside { mark: Some(MarkFile::open(marks, peer, dir).unwrap()), counter: None };
+    let outside = Outside { mark: Some(MarkFile::open(marks, peer, dir).unwrap()), ..Outside::default() };
     let (disk, contents) = Disk::open(&folder, outside, None, move |input| drop(sender.send(input))).unwrap();
     (disk, contents, done)
 }

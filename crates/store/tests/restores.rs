@@ -36,7 +36,8 @@ fn counter(home: &TempDir) -> CounterFile {
 impl Run {
     fn start(home: &TempDir, has_counter: bool) -> Self {
         let ((identity, world), counter) = (founder(), || counter(home));
-        let (outside, (sender, done)) = (Outside { mark: None, counter: has_counter.then(counter) }, channel());
+        let (outside, (sender, done)) =
+            (Outside { counter: has_counter.then(counter), ..Outside::default() }, channel());
         let folder = Folder::lock(&home.path().join("folder")).unwrap();
         let (disk, contents) = Disk::open(&folder, outside, None, move |input| drop(sender.send(input))).unwrap();
         let boot = Boot {

@@ -81,6 +81,31 @@ pub fn default_gateway() -> Option<Ipv4Addr> {
     gateway_in(&std::fs::read_to_string("/proc/net/route").ok()?)
 }
 
+/// The addresses that its network cards were made with. The board's own id is only for root.
+pub fn hardware() -> Vec<String> {
+    cards_in(Path::new("/sys/class/net"))
+}
+
+fn cards_in(interfaces: &Path) -> Vec<String> {
+    let read = |file: PathBuf| Some(std::fs::read_to_string(file).ok()?.trim().to_owned());
+    let is_permanent_card =
+        |it: &PathBuf| it.join("device").exists() && read(it.join("addr_assign_type")).is_some_and(|it| it == "0");
+    let all = std::fs::read_dir(interfaces).into_iter().flatten().flatten().map(|it| it.path());
+    all.filter(is_permanent_card).filter_map(|it| read(it.join("address"))).filter(|it| !it.is_empty()).collect()
+}
+
+#[test]
+fn neither_a_virtual_interface_nor_a_random_address_is_hardware() {
+    let root = tempfile::tempdir().unwrap();
+    for (name, is_card, assignment) in [("eth0", true, "0\n"), ("veth0", false, "0\n"), ("wlan0", true, "3\n")] {
+        let interface = root.path().join(name);
+        std::fs::create_dir_all(interface.join(if is_card { "device" } else { "queues" })).unwrap();
+        std::fs::write(interface.join("addr_assign_type"), assignment).unwrap();
+        std::fs::write(interface.join("address"), format!("of {name}\n")).unwrap();
+    }
+    assert_eq!(cards_in(root.path()), ["of eth0"]);
+}
+
 /// Reads the kernel's table, which lists the preferred route first and spells an address as a native number in hex.
 fn gateway_in(routes: &str) -> Option<Ipv4Addr> {
     routes.lines().find_map(|line| match line.split_whitespace().collect::<Vec<_>>()[..] {

@@ -42,6 +42,12 @@ fn read(clock: libc::clockid_t) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+pub fn hardware() -> Vec<String> {
+    let registry = Command::new("/usr/sbin/ioreg").args(["-rd1", "-c", "IOPlatformExpertDevice"]).output();
+    let registry = registry.map(|it| String::from_utf8_lossy(&it.stdout).into_owned()).unwrap_or_default();
+    registry.lines().filter_map(|line| line.trim().strip_prefix("\"IOPlatformUUID\" = ")).map(String::from).collect()
+}
+
 pub fn default_gateway() -> Option<Ipv4Addr> {
     let route = Command::new("/sbin/route").args(["-n", "get", "default"]).output().ok()?.stdout;
     String::from_utf8_lossy(&route).lines().find_map(|line| line.trim().strip_prefix("gateway:")?.trim().parse().ok())

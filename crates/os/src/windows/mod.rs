@@ -82,6 +82,10 @@ pub fn set_option(socket: &UdpSocket, (level, name, value): (i32, i32, i32)) {
     unsafe { setsockopt(socket.as_raw_socket() as usize, level, name, (&raw const value).cast(), 4) };
 }
 
+pub fn hardware() -> Vec<String> {
+    Vec::new()
+}
+
 pub fn default_gateway() -> Option<Ipv4Addr> {
     // This address is reserved for examples, so only the default route leads there.
     let (far_away, mut route) = (u32::from_ne_bytes([192, 0, 2, 1]), MIB_IPFORWARDROW::default());

@@ -17,7 +17,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use super::last_commit;
+use super::{Hardware, last_commit};
 use crate::files;
 
 const PREFIX: &str = "anchor-";
@@ -33,6 +33,8 @@ pub struct Anchor {
     origin: Option<[u64; 3]>,
     /// Whether whoever wrote the log keeps [`last_commit`] too. If not, that file is of some other log.
     pub notes_commits: bool,
+    /// Of the machine that wrote the log.
+    pub hardware: Hardware,
 }
 
 /// What a folder's files show.
@@ -50,11 +52,19 @@ pub struct Unsynced {
 }
 
 impl Anchor {
-    /// Disk formats 17 and 16 each had one field fewer.
+    /// Disk formats 18, 17 and 16 each had one field fewer.
     pub fn decode(record: &[u8]) -> Option<Self> {
-        let of_17 = |(number, fingerprint, origin)| Self { number, fingerprint, origin, notes_commits: false };
+        let of_18 = |(number, fingerprint, origin, notes_commits)| Self {
+            number,
+            fingerprint,
+            origin,
+            notes_commits,
+            hardware: Hardware::default(),
+        };
+        let of_17 = |(number, fingerprint, origin)| of_18((number, fingerprint, origin, false));
         let of_16 = |(number, fingerprint)| of_17((number, fingerprint, None));
         wire::decode(record)
+            .or_else(|_| wire::decode(record).map(of_18))
             .or_else(|_| wire::decode(record).map(of_17))
             .or_else(|_| wire::decode(record).map(of_16))
             .ok()
@@ -107,6 +117,7 @@ impl Unsynced {
             fingerprint: os::fingerprint(&path)?,
             origin: os::origin(&path)?,
             notes_commits: false,
+            hardware: Hardware::default(),
         })
     }
 }

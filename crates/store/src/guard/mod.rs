@@ -6,8 +6,10 @@
 //! | [`CounterFile`] | on disk, outside the folder | old | it is lost, or restored with the folder |
 //! | [`anchor`] | in the folder | a copy | the whole disk is rolled back |
 //! | [`last_commit`] | in the folder | a copy, however recent | the same |
+//! | [`Hardware`] | in the log | in another machine | the clone has the same, or none is known |
 
 mod anchor;
+mod hardware;
 mod last_commit;
 mod outside;
 #[cfg(all(test, unix))]
@@ -20,6 +22,7 @@ use std::time::{Duration, Instant};
 
 use anchor::Finding;
 pub(crate) use anchor::{Anchor, notice_a_move};
+pub use hardware::Hardware;
 use last_commit::Sign;
 pub use outside::{CounterFile, MarkFile, Marks};
 use peer::{Counter, Edit, Guard, Key, Mark, stored};
@@ -34,6 +37,7 @@ const RENEW_ANCHOR: Duration = Duration::from_secs(5);
 pub struct Outside {
     pub mark: Option<MarkFile>,
     pub counter: Option<CounterFile>,
+    pub hardware: Hardware,
 }
 
 /// Keeps all the witnesses in step with a running peer's log.
@@ -66,11 +70,14 @@ impl RollbackGuard {
         }
         let has_trace = finding == Finding::Suspect || recorded.is_some() && anchor::may_have_moved(folder);
         let sign = last_commit::check(folder, records, is_sealed);
+        let former_hardware = recorded.map(|anchor| anchor.hardware).unwrap_or_default();
+        let is_elsewhere = outside.hardware.is_other_than(&former_hardware);
+        outside.hardware = outside.hardware.or(former_hardware);
         let mut guard = Guard {
             mark: outside.mark.as_ref().and_then(MarkFile::read),
             counter: outside.counter.as_ref().and_then(CounterFile::read),
             copied: finding == Finding::Copy || sign == Sign::Restore,
-            suspect: has_trace && !outside.counter.as_ref().is_some_and(CounterFile::is_undisturbed),
+            suspect: is_elsewhere || has_trace && !outside.counter.as_ref().is_some_and(CounterFile::is_undisturbed),
         };
         // A counter that is ahead by just the lost write goes back with the log.
         if let Sign::LostLastWrite(lost) = sign
@@ -103,7 +110,9 @@ impl RollbackGuard {
 
     fn edit_with_spare_if(&mut self, wanted: impl FnOnce(&mut JoinHandle<io::Result<Anchor>>) -> bool) -> Option<Edit> {
         self.next = self.next.or_else(|| self.spare.take_if(wanted)?.join().ok()?.ok());
-        self.next.map(|anchor| Edit::Put(stored::anchor_key(), encode(&anchor)))
+        let mut anchor = self.next?;
+        anchor.hardware = self.outside.hardware;
+        Some(Edit::Put(stored::anchor_key(), encode(&anchor)))
     }
 
     fn is_due(&self) -> bool {

@@ -18,10 +18,14 @@ struct Run {
 
 impl Run {
     fn start(folder: &Path) -> Self {
+        Self::start_beside(folder, Outside::default())
+    }
+
+    fn start_beside(folder: &Path, outside: Outside) -> Self {
         notice_a_move(folder).unwrap();
         let (log, records) = Log::open(folder).unwrap();
         let (witnesses, guard) =
-            RollbackGuard::open(folder, Outside::default(), &mut Vec::from_iter(records.0), log.was_sealed()).unwrap();
+            RollbackGuard::open(folder, outside, &mut Vec::from_iter(records.0), log.was_sealed()).unwrap();
         Self { log, witnesses, copied: guard.copied, suspect: guard.suspect }
     }
 
@@ -197,4 +201,27 @@ fn a_commit_is_not_finished_while_its_counter_cannot_be_written() {
     run.witnesses.outside.counter = Some(sound.clone());
     run.witnesses.keep(Mark([1; 16]), counter).unwrap();
     assert_eq!(sound.read(), counter);
+}
+
+#[test]
+fn a_folder_whose_files_are_all_as_they_were_notices_that_it_is_in_another_machine() {
+    let (_root, [folder, _], run) = running();
+    drop(run);
+    let is_suspect_among = |parts: &[&str], commits: bool| {
+        let hardware = Hardware::of(parts.iter().map(|&it| it.into()).collect());
+        let mut run = Run::start_beside(&folder, Outside { hardware, ..Outside::default() });
+        if commits {
+            run.log.commit(&[run.witnesses.edit().unwrap()]).unwrap();
+            run.witnesses.keep(Mark([0; 16]), None).unwrap();
+            run.commit(true);
+        }
+        assert!(!run.copied);
+        run.suspect
+    };
+    assert!(!is_suspect_among(&["wired", "wireless"], true));
+    assert!(!is_suspect_among(&["wired", "a dock"], true));
+    assert!(!is_suspect_among(&[], true));
+    // Until the peer has written its doubt down.
+    assert!(is_suspect_among(&["another"], false) && is_suspect_among(&["another"], true));
+    assert!(!is_suspect_among(&["another"], true));
 }
