@@ -18,6 +18,7 @@ behind a character that cannot be said, so stored mailboxes keep their bytes. Bo
 
 **Cost.** The longest text takes 375 bytes in place of 240. There is no forward secrecy: a key must read its old letters after a move.
 
-**Left.** A letter that an earlier release posted without hearing the answer, and that this one posts again, arrives twice: its receipt is of the plain words. A receipt that hosts could match would let them test guesses.
+**A letter across the update (600).** One that an earlier release posted without hearing the answer, and that this one posts again, is stored twice: its receipt is of the plain words. A receipt that hosts could match would let them test guesses.
+So the reader's peer leaves out a sealed letter that opens to just what an unsealed one of its thread says, date and all. The copy still takes a place in the mailbox, and shows once the first has been pushed out.
 
 **Tests.** `post::no_host_has_the_words_of_a_letter`, and `only_its_two_players_open_a_seal`.

@@ -160,8 +160,8 @@ impl Game for Driftmoor {
         let Ok(mut opened) = decode::<Private>(&private) else { return private };
         let own = seal_with(reader);
         for friend in &mut opened.friends {
-            crate::sealing::open(&mut friend.received, seal_with(friend.player).as_ref());
-            crate::sealing::open(&mut friend.sent, own.as_ref());
+            crate::sealing::open(&mut friend.received, &mut friend.ids, seal_with(friend.player).as_ref());
+            crate::sealing::open(&mut friend.sent, &mut Vec::new(), own.as_ref());
         }
         encode(&opened)
     }

@@ -35,9 +35,39 @@ impl Letter {
     }
 }
 
-pub(crate) fn open(letters: &mut [Letter], seal: Option<&Seal>) {
-    for letter in letters.iter_mut().filter(|it| it.text.starts_with(MARK)) {
+/// Opens a thread. `ids` are those of its letters, or none.
+///
+/// A release without seals may have posted a letter and missed the answer. No host can tell that the sealed one which followed
+/// is its repeat, so that is left out here.
+pub(crate) fn open(letters: &mut Vec<Letter>, ids: &mut Vec<u64>, seal: Option<&Seal>) {
+    let never_sealed = Vec::from_iter(letters.iter().filter(|it| !it.text.starts_with(MARK)).cloned());
+    for at in (0..letters.len()).rev() {
+        let letter = &mut letters[at];
+        if !letter.text.starts_with(MARK) {
+            continue;
+        }
         let words = letter.sealed_words().and_then(|sealed| String::from_utf8(seal?.open(&sealed)?).ok());
         letter.text = words.filter(|it| !it.is_empty() && sayable(it).is_ok()).unwrap_or_else(|| UNREADABLE.into());
+        if never_sealed.contains(letter) {
+            letters.remove(at);
+            if at < ids.len() {
+                ids.remove(at);
+            }
+        }
     }
+}
+
+#[test]
+fn a_letter_that_was_posted_before_an_update_and_again_after_it_is_shown_once() {
+    let [writer, reader] = [1, 2].map(|it| wire::Identity::from_secret([it; 32]));
+    let plain = |sent, text: &str| Letter { sent, text: text.into(), home: None, festival: None };
+    let sealed = |sent, text, nonce| {
+        let mut letter = plain(sent, text);
+        letter.seal(Some(nonce), &Seal::between(&writer, reader.id()).unwrap()).unwrap();
+        letter
+    };
+    let mut letters = vec![plain(1, "hello"), sealed(1, "hello", 1), sealed(2, "hello", 2), sealed(2, "hello", 3)];
+    let mut ids = vec![1, 77, 2, 78];
+    open(&mut letters, &mut ids, Seal::between(&reader, writer.id()).as_ref());
+    assert_eq!((letters, ids), (vec![plain(1, "hello"), plain(2, "hello"), plain(2, "hello")], vec![1, 2, 78]));
 }
