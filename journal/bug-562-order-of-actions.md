@@ -57,7 +57,7 @@ The guesses were that refused actions hold up or multiply later ones, and that `
 But 190 is near 74% of 275, and a tenth member that lags costs just that. In the mended run one did so for 25 s, until the load ended. A whole group is not slowed further for it.
 
 **Two late retries swapped.** The judge caught it in `repairs`, where a cell refuses most of twenty actions a second. The peer remembered 256 numbers, and gave an older retry the last that it had dropped.
-That number rises with time, so of two old retries the one that came later passed for the later action. Now the dropped numbers are kept as runs, which is exact for any number of consecutive ids, and for 4,096 others. Beyond that the fault remains.
+That number rises with time, so of two old retries the one that came later passed for the later action. Now the dropped numbers are kept as runs, which is exact for any number of consecutive ids, and for 4,096 others. Beyond that a retry gets the number zero (605), so it has its recorded outcome or is refused as overtaken.
 
 **Cost.** An action behind a crossing waits for it, which takes four seconds if the destination is silent. The retry of an `unknown` action is refused if the player has acted since.
 

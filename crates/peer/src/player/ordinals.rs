@@ -23,8 +23,8 @@ pub(super) struct Ordinals {
     given: VecDeque<(Name, Ordinal)>,
     /// What `given` has dropped, the oldest first. A client that counts its ids up makes one run of any length.
     runs: VecDeque<Run>,
-    /// The highest id and the highest number that `runs` has dropped.
-    forgotten: Option<(ActionId, Ordinal)>,
+    /// The highest id that `runs` has dropped.
+    forgotten: Option<ActionId>,
 }
 
 /// Consecutive ids that were given consecutive numbers.
@@ -63,8 +63,9 @@ impl Ordinals {
         self.last
     }
 
+    /// One whose place is forgotten comes before all others. So it gets its recorded outcome, or is refused as overtaken.
     fn recall(&self, id: ActionId) -> Option<Ordinal> {
-        let forgotten = self.forgotten.filter(|&(highest, _)| id <= highest).map(|(_, ordinal)| ordinal);
+        let forgotten = (Some(id) <= self.forgotten).then_some(Ordinal(0));
         self.runs.iter().rev().find_map(|run| run.ordinal_of(id)).or(forgotten)
     }
 
@@ -76,9 +77,9 @@ impl Ordinals {
             _ => self.runs.push_back(Run { last_id: id, last: ordinal, len: 1 }),
         }
         if self.runs.len() > MAX_RUNS
-            && let Some(Run { last_id, last, .. }) = self.runs.pop_front()
+            && let Some(Run { last_id, .. }) = self.runs.pop_front()
         {
-            self.forgotten = Some((self.forgotten.map_or(last_id, |(highest, _)| highest.max(last_id)), last));
+            self.forgotten = self.forgotten.max(Some(last_id));
         }
     }
 
@@ -86,4 +87,24 @@ impl Ordinals {
     pub fn leap(&mut self) {
         self.last.0 += LEAP;
     }
+}
+
+#[test]
+fn two_retries_whose_places_are_forgotten_cannot_take_effect_in_the_wrong_order() {
+    use crate::cell::{Sequence, Timing};
+
+    let key = |id| {
+        let mut key: RequestKey = wire::decode_head(&[0; 64]).unwrap().0;
+        key.id = ActionId(id);
+        key
+    };
+    let mut ordinals = Ordinals::default();
+    let mut ids = (1..).map(|it| 2 * it);
+    for id in ids.by_ref().take(MAX_RUNS + REMEMBERED + 10) {
+        ordinals.give(key(id), false);
+    }
+    let second = ordinals.give(key(4), true);
+    ordinals.give(key(ids.next().unwrap()), false);
+    let first = ordinals.give(key(2), true);
+    assert_eq!(Sequence::new(first, None).timing(second), Timing::Overtaken);
 }
