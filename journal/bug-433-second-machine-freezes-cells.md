@@ -34,3 +34,18 @@ The frozen run had flipped with other changes by then, so it shows nothing of th
 **Failed attempts,** at the stalls. Of 800 runs two stalled until one machine quit. With an unseated member silent for five seconds, the same two did. With a friend also deaf to doubted disks for its first five seconds, one did. Neither was kept.
 
 **Still left.** The stalls, and the expected failure above. To hold a taken-back seat's entries against that cell only would also acquit a true backup, restored after its successor was wiped.
+
+## A third attempt
+
+The freeze needs a first machine that votes alone in one cell and as one of a pair in another. That lasts for seconds, while votes follow the population down.
+
+| option | |
+| --- | --- |
+| The first machine learns that the later log was another folder's, and takes its verdict back | Evidence comes in four ways and any order, and is on disk at once. It changes the restart rule, and needs a model. |
+| **Friends give no pair's seat back while a cell waits for that key alone** | Chosen. To the restart rule it is only a lost message. |
+
+**Cost.** If the first machine is gone for good, its pairs now wait too. That world has a frozen cell anyway, and its way out is a successor.
+
+**Test.** `twins::nor_does_one_that_stood_in_…`, on 19 seeds, was the expected failure.
+
+**Left.** The stalls. And a friend cannot wait for a cell that it has never heard of, such as one that the first machine gave birth to in those seconds. The random runs were not repeated.

@@ -23,6 +23,23 @@ A change counts only if it needed this member, or if the one before it is missin
 
 **What is left.** In a small world a guest can still "return" a seat in a cell of which the folder has no replica. That one replica is outdated from the start, and `status` says so. The others go on.
 
+## No word against a friend's
+
+`vouch` used to open a contested folder once the friend who had objected was out of reach. So the peer had evidence of an old disk, and let its owner fork the world by waiting ten seconds (K5).
+Now only an expulsion or a ban removes an objector. A liar who can be expelled costs the owner one more command. One who cannot costs a successor, which loses nothing that the folder has.
+
+## Other hardware
+
+A disk that is cloned whole keeps its inodes, its counter and the system's machine id (K3). So the anchor's record now has short hashes of up to four parts that are on no disk.
+
+| what is read | |
+| --- | --- |
+| The board's id on Linux | Only root may read it. |
+| Every network address | Wi-Fi cards and containers draw random ones. |
+| **Permanent addresses of real cards on Linux, and the platform's id on macOS** | One part in common is the same machine. |
+
+Other hardware only contests a folder, since a disk may have been moved. The clone then waits, and the original goes on. Windows reads nothing yet, and the code for macOS has not been run.
+
 ## Swarm seed 31416122
 
 A voter crashed, came back, and took the log of a member who had joined meanwhile. As a precaution it kept its old log aside. Two seconds later it was removed from a group that had too many voters.

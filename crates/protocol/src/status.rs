@@ -245,7 +245,7 @@ pub enum Restored {
     Copied,
     /// A later copy of it has run.
     Outdated,
-    /// Another peer says so, or the files suggest it, without proof. The owner's word overrules a peer that is out of reach.
+    /// Another peer says so, or the files or the hardware suggest it, without proof. The owner's word overrules only an expelled peer.
     Contested,
 }
 

@@ -101,9 +101,9 @@ pub fn restored(why: Restored, reader: &Reader) -> String {
              confirm it. If it was the last to leave there are none."
         }
         Restored::Contested => {
-            "Another player's peer says that this folder is an old copy, or its files suggest so, but there is no proof. It \
+            "Another player's peer says that this folder is an old copy, or its files or other hardware suggest so. It \
              saves nothing until other voters confirm it. If its disk has not been restored, and no clone of it has run, \
-             `driftmoor vouch` opens it, once any peer that says otherwise is offline or expelled. Otherwise put the newest \
+             `driftmoor vouch` opens it, once any peer that says otherwise is expelled. Otherwise put the newest \
              copy back, if there is one."
         }
         Restored::Outdated => {

@@ -294,6 +294,12 @@ fn a_lone_voter_that_has_lost_one_saved_action_takes_it_from_a_friend_without_a_
     assert_eq!((sim.status(ANN).restored, coordinates(&mut sim, ANN)), (Some(Restored::Contested), false));
 
     sim.crash(BO, DiskFate::Kept);
+    sim.run_for(secs(20));
+    assert_eq!(vouch(&mut sim, ANN), [], "Bo's word stands though he has left");
+    sim.run_for(secs(20));
+    assert!(!coordinates(&mut sim, ANN));
+
+    assert!(crate::invitations::expel(&mut sim, ANN, BO));
     sim.within(20, "her word is taken", |sim| !vouch(sim, ANN).is_empty());
     sim.gets_through(20, ANN);
     assert!(has_heard(&mut sim, ANN, "the last words"));

@@ -201,7 +201,7 @@ fn a_contested_cell_does_not_close_its_sound_neighbours_at_a_restart() {
 }
 
 #[test]
-fn no_word_opens_what_a_friend_in_reach_shows_to_be_old() {
+fn no_word_opens_what_a_friend_has_shown_to_be_old() {
     for is_shown_by_another_cell in [false, true] {
         let (mut sim, _, own) = if is_shown_by_another_cell { two_groups() } else { one_cell_contested() };
         if is_shown_by_another_cell {
@@ -212,12 +212,12 @@ fn no_word_opens_what_a_friend_in_reach_shows_to_be_old() {
         }
         assert_eq!(vouch(&mut sim, ANN), []);
 
-        // It is given before the friend can be heard.
+        // Nor while the friend cannot be heard.
         let cut = sim.partition(&[ANN], Direction::Both);
         restart(&mut sim, DiskFate::Kept);
         sim.run_for(secs(5));
-        assert!(vouch(&mut sim, ANN).contains(&own));
-        sim.run_for(secs(2));
+        assert!(!vouch(&mut sim, ANN).contains(&own));
+        assert_stays_closed(&mut sim, own);
         sim.mend(cut);
         assert_stays_closed(&mut sim, own);
     }

@@ -23,6 +23,16 @@ impl Host {
         is_ignored
     }
 
+    /// Whether `from` asks for its seat in a pair, while it is the only voter of another cell. If it runs that, we soon vote there too.
+    ///
+    /// If the pair went on with this machine, that disk would come back to find a later log in its own name. It could not tell
+    /// that from a later copy of itself, and would never open the cells in which it votes alone.
+    pub(in crate::host) fn withholds_seat(&self, from: PeerId, cell: CellId, message: &group::Message) -> bool {
+        message.is_reclaim()
+            && self.replicas.get(&cell).is_some_and(|it| !it.group.may_rest_on(from))
+            && self.replicas.values().any(|it| it.group.may_rest_on(from))
+    }
+
     /// An idle group would not find out by itself which machine is left.
     pub(in crate::host) fn greet_former_twins(&mut self, net: &Net) {
         let single = self.ignored_twins.extract_if(.., |&peer| !net.links.may_have_a_twin(net.now, peer));

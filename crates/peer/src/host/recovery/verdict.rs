@@ -5,10 +5,9 @@
 //! been contradicted *at first hand*, and only what goes further is held against the rest.
 //!
 //! A replica that catches up can no longer be contradicted. So the disk also stores who has *objected*, and its owner's
-//! word counts only while none of those is in reach. `crates/models` checks these rules.
+//! word counts only once all of those are expelled. `crates/models` checks these rules.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use group::{Doubt, Refutation};
 use serde::{Deserialize, Serialize};
@@ -18,9 +17,6 @@ use super::poll::Polling;
 use crate::disk::Record;
 use crate::env::Env;
 use crate::host::Host;
-
-/// A peer that was heard so recently is in reach. It is longer than a poll, and one follows another while a replica waits.
-const IN_REACH: Duration = Duration::from_secs(10);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Verdict {
@@ -136,11 +132,8 @@ impl Host {
 
     /// The owner says that the disk is current. Returns the cells that had use for that.
     pub fn take_owners_word(&mut self, env: &mut Env) -> Vec<CellId> {
-        let is_in_reach = |&peer: &PeerId| {
-            env.net.lineages.is_admitted(peer)
-                && env.net.links.heard_at(peer).is_some_and(|at| env.net.now - at < IN_REACH)
-        };
-        let is_refuted = self.verdict.objectors.iter().any(is_in_reach);
+        // A friend's evidence is no weaker once the friend has left.
+        let is_refuted = self.verdict.objectors.iter().any(|&peer| !env.net.lineages.is_expelled(peer));
         if !is_refuted {
             self.seats.revise_doubts(env, |doubt| if doubt == Doubt::Contested { Doubt::Unproven } else { doubt });
         }
