@@ -39,4 +39,4 @@ A crowd logs trivial actions unsigned, and a refusal needs the signature. So suc
 
 **Tests.** `examples/marbles/tests/bugs.rs` in the simulator, for twelve calls, and `peers::a_bug_in_the_rules_ends_no_peer_…` on processes.
 
-**Left.** Endless loops, stack overflows and panics of a client's `Dialect` are not contained. A panic while a peer's own thread works on `copies/` ends that thread, and raises no alarm.
+**Left.** Endless loops, stack overflows and panics of a client's `Dialect` are not contained.

@@ -3,11 +3,13 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use axum::extract::ws::Message;
 use futures_util::{Sink, SinkExt};
 use peer::{ClientId, Input, Peer};
 use protocol::Reply;
+use tokio::runtime::Runtime;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use wire::Reach;
 
@@ -38,6 +40,23 @@ pub async fn until(mail: &mpsc::Sender<Mail>, condition: impl Fn(&Peer) -> bool 
     let (waiter, over) = oneshot::channel();
     let _ = mail.send(Mail::Until(Box::new(condition), waiter)).await;
     let _ = over.await;
+}
+
+/// Has the peer raise an alarm if the game has panicked on this thread.
+pub async fn report_fault(mail: &mpsc::Sender<Mail>) {
+    if let Some(fault) = game::guard::take_fault() {
+        let _ = mail.send(Mail::Input(Input::GamePanicked(fault))).await;
+    }
+}
+
+/// Runs `work` to its end. Each time that the game panics in it, the peer raises an alarm, and it begins again after `pause`.
+pub fn outlast_faults(runtime: &Runtime, mail: &mpsc::Sender<Mail>, pause: Duration, mut work: impl AsyncFnMut()) {
+    while game::guard::contain(None, || runtime.block_on(work())).is_none() {
+        runtime.block_on(async {
+            report_fault(mail).await;
+            let _ = tokio::time::timeout(pause, mail.closed()).await;
+        });
+    }
 }
 
 pub fn mailbox() -> (mpsc::Sender<Mail>, mpsc::Receiver<Mail>) {
@@ -162,6 +181,20 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_panic_of_the_game_on_another_thread_raises_an_alarm_and_its_work_goes_on() {
+        let ((mail, mut mailbox), mut tries) = (mailbox(), 0);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        outlast_faults(&runtime, &mail, Duration::ZERO, async || {
+            tries += 1;
+            if tries == 1 {
+                game::guard::fail("load", "it has a bug");
+            }
+        });
+        assert_eq!(tries, 2);
+        assert!(matches!(mailbox.try_recv(), Ok(Mail::Input(Input::GamePanicked(fault))) if fault.call == "load"));
+    }
 
     #[tokio::test]
     async fn a_client_that_keeps_up_is_served_for_ever_and_one_that_does_not_is_cut_off_without_a_gap() {

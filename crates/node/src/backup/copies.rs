@@ -77,12 +77,15 @@ pub struct Keeping {
 
 impl Keeping {
     /// On a thread of its own, since it reads the disk and replays logs. It ends with the peer.
-    pub fn start(self, replicas: Vec<Snapshot>) -> std::io::Result<()> {
+    pub fn start(self, mut replicas: Vec<Snapshot>) -> std::io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mail = self.mail.clone();
         let work = async move || {
+            let replicas = std::mem::take(&mut replicas);
             tokio::select! { () = self.run(replicas) => {}, () = self.count_events() => {}, () = self.mail.closed() => {} }
         };
-        std::thread::Builder::new().name("copies".into()).spawn(move || runtime.block_on(work())).map(drop)
+        let thread = std::thread::Builder::new().name("copies".into());
+        thread.spawn(move || mail::outlast_faults(&runtime, &mail, ROUND, work)).map(drop)
     }
 
     async fn run(&self, replicas: Vec<Snapshot>) {
@@ -98,6 +101,7 @@ impl Keeping {
                 Ok(Size::Small) => {}
                 Err(error) => tracing::debug!(%error, "the copies of the world are behind"),
             }
+            mail::report_fault(&self.mail).await;
             sleep(ROUND.saturating_sub(began.elapsed()).max(ROUND / 2)).await;
         }
     }

@@ -156,10 +156,10 @@ async fn expel<P: super::Play>(
     let names = if gone.is_empty() { "nobody so far".into() } else { list(gone.iter().map(named)) };
     let invites = targets.iter().map(|(invite, _)| invite.id).chain(followed.iter().map(|it| it.invite));
     let invites = list(invites.map(|id| format!("{:.8}", id.0)));
-    let mut sheet = Sheet::default();
+    let (mut sheet, mut is_held) = (Sheet::default(), true);
     if yes {
         let asked = join_all(targets.iter().map(|&(invite, guest)| client.expel(invite, guest))).await;
-        let is_held = asked.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().all(|it| it);
+        is_held = asked.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().all(|it| it);
         let is_among = |guest: &PeerId| staying.iter().chain(&uncertain).any(|it| it.peer == *guest);
         if let Some(guest) = targets[0].1.filter(is_among) {
             let doubt =
@@ -205,6 +205,7 @@ async fn expel<P: super::Play>(
         sheet.line("Not all invites could be checked: some cells did not answer, or there are too many.");
         sheet.line("More may go, and whoever uses another invite plays on. See `driftmoor invites --all`.");
     }
+    ensure!(is_held, "{}", sheet.0);
     Ok(sheet.0)
 }
 

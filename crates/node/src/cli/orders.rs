@@ -85,7 +85,8 @@ impl Patch {
             return Ok("The world has all that already, so nothing was ordered.".into());
         }
         let mut count = String::new();
-        if release && in_force.own_rules > in_force.rules {
+        let brings_rules = release && in_force.own_rules > in_force.rules;
+        if brings_rules {
             let overview = match dry_run || anyway {
                 true => client.overview().await?,
                 false => readiness::check(client, in_force.own_rules).await?,
@@ -98,8 +99,23 @@ impl Patch {
             return Ok(lines(changes) + "This was a dry run, and nothing was ordered.");
         }
         let (order, changes) = client.order(amendment, false).await?;
-        Ok(format!("{}That is order {order}. Each cell takes it up as soon as somebody is there.", lines(changes)))
+        Ok(format!("{}That is order {order}. {}", lines(changes), when_it_holds(brings_rules)))
     }
+}
+
+fn when_it_holds(brings_rules: bool) -> &'static str {
+    match brings_rules {
+        true => {
+            "Each cell takes it up once its running voters have this release, or three of them have and the rest have \
+             lost their votes. Until then it plays on by the old rules. Whoever has not updated cannot play meanwhile."
+        }
+        false => "Each cell takes it up as soon as somebody is there.",
+    }
+}
+
+#[test]
+fn a_release_is_not_said_to_hold_at_once() {
+    assert!(!when_it_holds(true).contains("as soon as") && when_it_holds(true).contains("old rules"));
 }
 
 fn describe(InForce { order, rules, own_rules, deputies, .. }: &InForce, overview: &Overview) -> String {

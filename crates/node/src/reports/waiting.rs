@@ -57,6 +57,8 @@ fn sentence(waiting: &Waiting, why: Option<String>, now: u64) -> String {
     let more = (cells.len() > MAX_CELLS_LISTED).then(|| format!("and {} more", cells.len() - MAX_CELLS_LISTED));
     let listed = list(cells.iter().take(MAX_CELLS_LISTED).map(|it| it.to_string()).chain(more));
     let (resumes, has_stopped) = match cells.len() {
+        // The world goes on for all others.
+        _ if *cause == Cause::TooOld => (String::new(), "You cannot play with this program".into()),
         _ if *stops_play => ("Play starts by itself".into(), "Play has stopped".into()),
         1 => (format!("Cell {listed} resumes"), format!("Cell {listed} saves nothing")),
         _ => (format!("Cells {listed} resume"), format!("Cells {listed} save nothing")),
