@@ -63,8 +63,34 @@ Each follower of a watched cell now keeps a state and applies each entry, which 
 
 **A wrong guess.** We first blamed that count on words that left in datagrams of their own. They share the batch's.
 
+## Views, refusals and crowds
+
+A coordinator with a faulty state still showed it in three ways: in a fresh view, in a refusal that the others did not give, and in everything that it told a crowd.
+
+| for a crowd | bytes on the root's uplink, estimated | |
+| --- | --- | --- |
+| A code for each player | 10 for each watcher and batch: 9 KB a batch at 900 players | |
+| A code for each player who acts, in the batch | 10 for each event and child: a third more stream | It needs a key for each pair of voter and player. |
+| Four signatures on each batch | 256 for each batch and child | Each watcher checks 160 a second. |
+| **Only the root waits for the words, and signs what they bear out** | None. The words come in beside the acknowledgments. | It stops mistakes and not lies. A liar could always name false voters. |
+
+A relay that gets a draft takes it only if the receipts' words bear it out at that moment. To hold it would block the root's batch, which comes without words.
+A voter now gives its word on each entry of an acknowledgment, and not only the last, or the root would wait for the next commit.
+A follower keeps its second state across an election if its log's hash is the same there. A crowd's would otherwise replay the whole log before its first acknowledgment.
+
+| for a view | |
+| --- | --- |
+| The player checks codes on its own scene | It seldom has the view at just the reply's version, and never behind a relay. |
+| Hash the view with every entry | Kilobytes for each entry and voter, and most entries show nobody a view. |
+| Fold the view into the stored chain | Two programs that encoded a view differently would halt each other's replicas. |
+| **A digest of an entry's answers, which is not stored** | Only for entries with an arrival, a login, an outcome without an event, or the new command `Show`. |
+
+The digest covers the view, the private parts of those who are shown it, and those outcomes. The coordinator holds its answers until a majority's match, and a drafted reply counts only receipts that match.
+A player who follows the events needs no view, so its reply now has no private part and waits for nothing. A view that no reply has confirmed is dropped when the coordinator changes.
+`majoritys_word::a_fresh_view_…`, `nor_is_an_action_refused_…` and `planted::no_player_of_a_crowd_…` each also run with the words off, and then show the mistake.
+
 ## What is left
 
-- A view is one voter's word. A watcher whose events find no majority for two or three seconds takes a fresh one.
-- A crowd's coordinator is believed alone: from 32 players, or from 16 while its batches are signed.
-- A liar can show a crowd in a false view, or name false voters in the route, and is then believed. So this ends faulty memory and simple lies, and not a determined liar.
+- A liar is believed in a crowd, and for views and refusals. It can also show a crowd in a false view, or name false voters in the route. So this ends a faulty state and simple lies, and not a determined liar.
+- Memory that fails after the check, such as a buffer on its way out, is not caught, and nor is the player's own.
+- Stale views, audits and answers to mail are one voter's word.

@@ -16,5 +16,17 @@
 
 Those are of a first version, which had no repeat borne out behind a queue, and so might never confirm one. In it no action of that story was `unknown`. The changes were not measured one by one.
 
-**Left.** Both stories are expected failures. In the first, the log's traffic filled the coordinator's line for some seconds during the repair, and no events left. Its source was not traced.
-In the second, at four actions a second, the cell is still overrun, and the watched action gets no `saved` in 300 s. The story does not repeat one that is `unknown`.
+## A second attempt
+
+The trace showed what the first had missed. On such lines the cell has relays, and the root sent each of their children its words in a datagram of its own. So the tree saved it nothing.
+
+| change, each on top of the last | the first story |
+| --- | --- |
+| A majority's codes are joined by exclusive or: about 30 bytes for 60 or more | Five voters after 240 s |
+| The joint word goes down the tree, and a relay gives each child its code | Seven voters |
+| The player asks for the words on a retry's `saved`, and only if no event will show it. One question for words brings them for half a second, and not five. | It passes, unchanged |
+
+Repair gets only what the game leaves of the line, which was 30 kbit/s. So each 10 kbit/s that the words gave up made it a third faster.
+In the second story the messages about retries' words went from 3,958 in 50 s to too few for the list of kinds.
+
+**Left.** The second story is still an expected failure. The log now fills the line before any fault, events starve behind it, and players repeat their actions. The words are a tenth of the events' bytes there.

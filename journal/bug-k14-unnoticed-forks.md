@@ -16,5 +16,4 @@
 
 **Left.**
 - In a crowd events are not held, since a crowd gets no session replies after an election. A relay's word for the index is not taken, and a coordinator of protocol 22 sends none.
-- In a crowd a diverged coordinator's players see its mistakes until the next checkpoint. Elsewhere that is [mended](a-majoritys-word.md), and `planted::no_player_is_shown_its_mistakes_meanwhile` passes.
 - Three or more with no majority for one state go on, since the verdict is the coordinator's bare word. It would have to carry the signatures.

@@ -18,12 +18,13 @@ Four keys near a cell can now void a true thaw in this way, which two could alre
 
 **Tests.** The first three stories of `forged_thaws.rs` failed without the fix.
 
-## A certificate to wake: tried, and taken out
+## A certificate to wake
 
-Any voter of a custodian can have seats prepared and woken without a commit. In `9ca4b96c`, `Wake` carried the signatures of a majority of the custodian's voters, and a founder had to know the signers, as a cell that takes a traveller does.
+Any voter of a custodian could have seats prepared and woken without a commit. `Wake` now carries the signatures of a majority of the custodian's voters, who sign only a founding that their applied state has.
+The founder must know the signers, as a cell that takes a traveller does. It adds no timer. Each try gathers signatures afresh, which costs the custodian one entry.
 
-It went out again because four stories of thaws failed with it. That was a wrong guess: they fail without it too, as their scenes are not set. The other stories of custodians passed with it.
-It has stayed out because its test also passes with the check of the signers turned off, and so shows nothing yet.
+It first came in `9ca4b96c`, and went out again because four stories of thaws failed. That was a wrong guess: they failed without it too.
+It stayed out because its test passed with the check of the signers off. The test asked only whether the victim's group had nine voters after eight seconds. It now compares the voters every second, and also runs with the check off, where the forgery must succeed.
 
 ## What is left
 
@@ -32,7 +33,6 @@ It has stayed out because its test also passes with the check of the signers tur
 | The ward is frozen, or fewer than six of its nine voters answer the custodian. The same three keys get their successor. | `nor_while_its_group_is_frozen` |
 | The liar coordinates a custodian. Its followers check no promise, and nobody else asks the ward. | `nor_if_one_of_those_keys_coordinates_the_custodian` |
 | In a true thaw, one promiser's invented log is the best. That takes no second key. | `a_true_thaw_does_not_start_from_a_log_that_one_voter_has_made_up` |
-| Any voter of a custodian has seats prepared and woken without a commit. | Reading |
 | A lying coordinator changes the voters so fast that their answers differ, or the custodian's coordinator runs protocol 22. | Reading |
 
 **Not tried: voters that must follow by certificates from those whom the custodian knows.** A custodian keeps nothing of a ward that is well, and a replica keeps the certificates of some 64 changes.

@@ -1086,3 +1086,12 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
   All are still played, and those for the old coordinator now go to the present one too.
 - `starved::a_crowd_does_not_bury_…` is expected to fail ([623](bug-623-a-starved-crowd-stays-behind.md)). It checks the promises before the shares.
 - Seed 41000000003 of the swarm's worlds with hundreds of cells passed before the merges, and now ends with six voters of seven in a cell. It is an expected failure of its own (607), with the same limits. With eight minutes of settling it recovers, so it is slow and not stuck. The cause is not traced.
+
+## Words on views, and old disks
+
+No second reader yet.
+
+- `packets::events_that_have_gone_ahead_…` again sums 100 actions. They come to 412, and the limit is 490 where it was 510. An action during which any peer probes its uplink is done again, since those probes were the unexplained bursts.
+- The three planted bugs no longer turn the words off. Each story runs with the bug and `NeedNoWords`, and must be caught as before. It also runs with the bug alone, where no player may be misled. `without_the_words_players_are_shown_them` is aimed at the words alone.
+- `rolled_back_disks::no_word_opens_…` demanded that `vouch` be taken while the friend is cut off, and `old_folders::a_lone_voter_that_has_lost_one_saved_action_…` once he has left. That was K5. Both now demand the refusal. The second then expels him, and goes on as before.
+- The expected failure `forged_thaws::nor_if_one_of_those_keys_…` passed once the liar happened to hand the custodian over. It now demands no successor on any of four seeds.

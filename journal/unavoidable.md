@@ -98,6 +98,14 @@ The two lineages are alike, and only the cell knows. So until it answers, the ke
 
 `expulsions::so_does_that_of_an_open_one` shows the new key. `a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_who_seems_the_only_one` shows the other past.
 
+## A page that only an absent voter has
+
+Six voters thaw a cell, and a page is damaged at all six. No log of theirs can make it again. The only whole copy is on a disk that is off, and nobody can read that.
+So any design lacks the page until that voter is back. It can only choose whether the rest of the cell waits too, and waiting shows the page no sooner. The cell goes on, keeps the page's name, raises `chunk_lost`, and fetches it from the voter who returns.
+Nothing false is shown meanwhile. More copies would make this rarer, and never impossible. No second reader has checked this yet.
+
+`thaws::a_successor_has_that_chunk_while_its_only_holder_is_away` is expected to fail, and `that_voter_need_stay_no_longer_than_one_who_promises` shows the rest.
+
 ## Three that time or a line forbids
 
 These need no second past.
@@ -171,7 +179,7 @@ A second reader (a model) checked these against their rows and tests at `1eaf2d6
 **K5, a false `vouch`: not argued, and only partly true.** The section on two old disks never mentions it, and the row's test vouches for nothing.
 Where nothing speaks against the folder, the first section's two pasts carry over: a false word looks like a true one.
 But `vouch` also opens a *contested* folder, once the friend who objected is away. There the peer has evidence, an earlier release refused, and [two designs](outdated-folders.md) that would prove more were not built.
-That part is a choice.
+That part was a choice, and has been [made the other way](outdated-folders.md#no-word-against-a-friends) since.
 
 **K6, two old disks: holds** where neither leaves a trace, and every voter that they know of has answered. It holds for a virtual machine with its memory too, which the row now omits.
 It extends to one known copy beside one traceless disk, since the second may merely have rebooted. The section should say so.

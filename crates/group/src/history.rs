@@ -175,6 +175,11 @@ impl Group {
         self.node.store().position()
     }
 
+    /// The hash of the log up to `index`, from the checkpoint to the last entry.
+    pub fn hash_at(&self, index: Index) -> Option<LogHash> {
+        Some(self.node.store().link(index)?.1)
+    }
+
     /// Whether `position` is of another history. Of one that lies beyond ours that can seldom be told.
     pub fn contradicts(&self, position: &Position) -> bool {
         self.node.store().contradicts(position) && !self.planted.has(Bug::MergeHistories)

@@ -59,7 +59,7 @@ impl Env {
 
     pub fn on_receipt(&mut self, from: Contact, cell: CellId, receipt: group::Receipt, with: WithReceipt) {
         // A traveller may know only an earlier configuration, whose receipts would never come.
-        if let WithReceipt::Draft(Draft { content: Drafted::Reply(reply), .. }) = &with
+        if let WithReceipt::Draft(Draft { content: Drafted::Reply(reply, _), .. }) = &with
             && self.routes.is_voter(&self.net, cell, from.id)
         {
             self.routes.learn(&mut self.net, cell, from, reply.hint.clone());

@@ -50,6 +50,7 @@ pub struct Guard {
     /// The folder or its files have been copied, moved or written over since the peer last ran.
     pub copied: bool,
     /// They bear a trace that a restore leaves, but so does a change of their permissions, and no counter tells which it was.
+    /// Or the machine has other hardware, which its disk may have been cloned to, or only moved.
     pub suspect: bool,
 }
 
@@ -122,6 +123,8 @@ pub enum Input {
     PartRead(Box<Collector>, Bytes),
     /// What the folder has, in replicas or in copies. See [`Peer::expect_copies`](crate::Peer::expect_copies).
     CopiesRead(Box<Holdings>),
+    /// The game has panicked on another thread of the shell.
+    GamePanicked(game::guard::Fault),
     ClientCame(ClientId),
     Request(ClientId, protocol::Request),
     ClientLeft(ClientId),

@@ -18,22 +18,30 @@ pub enum Bug {
     MisapplyEntries,
     MergeHistories,
     ThawFromMinority,
+    /// Players are told everything on the coordinator's word alone.
+    NeedNoWords,
+    /// A thawed cell's founder does not ask who has signed the certificate that wakes it.
+    WakeOnAnySignature,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Planted {
     #[cfg(debug_assertions)]
-    bug: Option<Bug>,
+    bugs: u32,
 }
 
 #[cfg(debug_assertions)]
 impl Planted {
     pub fn with(bug: Bug) -> Self {
-        Self { bug: Some(bug) }
+        Self::default().and(bug)
+    }
+
+    pub fn and(self, bug: Bug) -> Self {
+        Self { bugs: self.bugs | 1 << bug as u32 }
     }
 
     pub fn has(self, bug: Bug) -> bool {
-        self.bug == Some(bug)
+        self.bugs & 1 << bug as u32 != 0
     }
 }
 

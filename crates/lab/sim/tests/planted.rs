@@ -15,6 +15,7 @@ use wire::{Bug, CellId, Planted};
 
 /// Five voters, so that none is ever shed, and all their players in the only cell.
 const ONE_CELL: &str = "peers.online = 5\nworld.cells_per_peer = 0.2";
+const ONE_CROWD: &str = "peers.online = 40\nworld.cells_per_peer = 0.02";
 const TWO_CELLS: &str = "peers.online = 5\nworld.cells_per_peer = 0.4";
 const CELL: CellId = CellId(0);
 
@@ -23,11 +24,25 @@ fn seconds(n: u64) -> Duration {
 }
 
 fn is_caught(bug: Bug, as_one_of: &[Kind], world: &str, story: fn(&mut Sim)) {
+    are_caught(Planted::with(bug), as_one_of, world, story);
+}
+
+/// The voters' words keep this bug from the players, so it does its harm only without them.
+fn is_caught_without_words(bug: Bug, as_one_of: &[Kind], world: &str, story: fn(&mut Sim)) {
+    are_caught(Planted::with(bug).and(Bug::NeedNoWords), as_one_of, world, story);
+
+    let mut guarded = Sim::story_with(world, Planted::with(bug));
+    story(&mut guarded);
+    let kinds = kinds(guarded);
+    assert!(kinds.iter().all(|&kind| kind == Kind::Diverged), "in spite of the words: {kinds:?}");
+}
+
+fn are_caught(bugs: Planted, as_one_of: &[Kind], world: &str, story: fn(&mut Sim)) {
     let mut sound = Sim::story(world);
     story(&mut sound);
     sound.assert_promises_kept();
 
-    let mut buggy = Sim::story_with(world, Planted::with(bug));
+    let mut buggy = Sim::story_with(world, bugs);
     story(&mut buggy);
     let report = buggy.conclude();
     assert!(report.violations().iter().any(|violation| as_one_of.contains(&violation.kind)), "{}", report.summary());
@@ -52,7 +67,7 @@ fn say_until_saved(sim: &mut Sim, peer: PeerNo, text: &str) {
 
 #[test]
 fn acknowledging_before_a_majority_is_caught() {
-    is_caught(Bug::AckBeforeMajority, &[Kind::MinorityWrite, Kind::LostAck], ONE_CELL, |sim| {
+    is_caught_without_words(Bug::AckBeforeMajority, &[Kind::MinorityWrite, Kind::LostAck], ONE_CELL, |sim| {
         let [coordinator, other, ..] = cast(sim);
         let cut = sim.partition(&[coordinator], Direction::Both);
         sim.run_for(Duration::from_millis(200));
@@ -64,7 +79,7 @@ fn acknowledging_before_a_majority_is_caught() {
 
 #[test]
 fn showing_a_draft_before_a_majority_is_caught() {
-    is_caught(Bug::ShowBeforeMajority, &[Kind::MinorityWrite, Kind::LostAck], ONE_CELL, |sim| {
+    is_caught_without_words(Bug::ShowBeforeMajority, &[Kind::MinorityWrite, Kind::LostAck], ONE_CELL, |sim| {
         let [coordinator, watcher, other, ..] = cast(sim);
         let cut = sim.partition(&[coordinator, watcher], Direction::Both);
         sim.run_for(Duration::from_millis(200));
@@ -125,7 +140,7 @@ fn restore(sim: &mut Sim, deposed: PeerNo) {
 
 #[test]
 fn accepting_a_deposed_coordinator_is_caught() {
-    is_caught(Bug::AcceptDeposedCoordinator, &[Kind::ForkedHistory, Kind::LostAck], ONE_CELL, |sim| {
+    is_caught_without_words(Bug::AcceptDeposedCoordinator, &[Kind::ForkedHistory, Kind::LostAck], ONE_CELL, |sim| {
         let (deposed, successor) = depose_unawares(sim);
         // The others may have given up their sessions with it. While those open again, nothing may tell it of the new epoch.
         let speaks_at = sim.now() + seconds(2);
@@ -275,6 +290,42 @@ fn no_player_is_shown_its_mistakes_meanwhile() {
     let [coordinator, speaker, ..] = cast(&mut sim);
     diverge(&mut sim, coordinator, speaker);
     assert_eq!(kinds(sim), [Kind::Diverged], "players are shown a coordinator's mistakes");
+}
+
+#[test]
+fn without_the_words_players_are_shown_them() {
+    for world in [ONE_CELL, ONE_CROWD] {
+        let mut sim = Sim::story_with(world, Planted::with(Bug::NeedNoWords));
+        sim.run_for(seconds(15));
+        let faulty = sim.coordinator(CELL).unwrap();
+        let speaker = sim.peers().find(|&it| it != faulty).unwrap();
+        sim.tamper(faulty, |peer| peer.plant(Planted::with(Bug::NeedNoWords).and(Bug::MisapplyEntries)));
+        sim.say(speaker, "quietly");
+        sim.run_for(seconds(1));
+        assert!(format!("{:?}", sim.transcript(speaker).replies).contains("QUIETLY"));
+    }
+}
+
+#[test]
+fn no_player_of_a_crowd_is_shown_its_coordinators_mistakes() {
+    for uplinks in ["", "peers.uplink_mbit = [[1.0, 1]]"] {
+        let mut sim = Sim::story(&format!("{ONE_CROWD}\n{uplinks}"));
+        sim.run_for(seconds(15));
+        let faulty = sim.coordinator(CELL).unwrap();
+        let (speaker, began) = (sim.peers().find(|&it| it != faulty).unwrap(), sim.now());
+        sim.tamper(faulty, |peer| peer.plant(Planted::with(Bug::MisapplyEntries)));
+        let id = sim.send(speaker, say("quietly"));
+        assert!(sim.run_until(seconds(5), |sim| matches!(sim.outcome(speaker, id), Some(Outcome::Saved { .. }))));
+        sim.tamper(faulty, |peer| peer.plant(Planted::default()));
+        sim.run_for(seconds(5));
+        for player in sim.peers() {
+            let told =
+                format!("{:?}", Vec::from_iter(sim.transcript(player).replies.iter().filter(|it| it.0 >= began)));
+            assert!(told.contains("quietly") && !told.contains("QUIETLY"), "{player} was told {told}");
+        }
+        assert_eq!(alarms(&mut sim, faulty), [Trouble::Diverged]);
+        assert!(kinds(sim).iter().all(|&kind| kind == Kind::Diverged));
+    }
 }
 
 #[test]

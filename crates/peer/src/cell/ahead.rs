@@ -1,17 +1,47 @@
 //! A cell's state as of an entry that is logged and may never be committed. It is only for deciding what to sign or to bear out.
 
-use group::Group;
-use wire::{Epoch, Index, Planted, World};
+use std::collections::VecDeque;
 
-use super::{Applied, Fact, State};
+use game::guard;
+use group::{Group, LogHash};
+use wire::{Index, Planted, World};
+
+use super::{AnswerDigest, Applied, Events, Fact, State};
 use crate::sizes::CROWD;
 
+/// More entries than a coordinator has under way.
+const MAX_STEPS: usize = 32;
+/// A follower that gets its entries in batches still gives its word on so many that are committed, in case another's was false.
+const COMMITTED_STEPS: u64 = 4;
+
 #[derive(Default)]
-pub(crate) struct StateAhead(Option<Box<(State, Epoch, Index)>>);
+pub(crate) struct StateAhead {
+    kept: Option<Box<Ahead>>,
+    notes_steps: bool,
+}
+
+struct Ahead {
+    state: State,
+    index: Index,
+    /// Of the log that led here, which a new coordinator may have replaced.
+    log: Option<LogHash>,
+    steps: VecDeque<Step>,
+}
+
+/// What one entry came to.
+#[derive(Clone, Copy)]
+pub(crate) struct Step {
+    pub index: Index,
+    pub events: Events,
+    pub answers: Option<AnswerDigest>,
+}
 
 impl StateAhead {
-    /// The state after the entry at `index`, and the facts of that entry if it has only now been applied. The log must be that
-    /// of this epoch's coordinator so far, which makes it the same from one call to the next.
+    pub fn of_a_follower() -> Self {
+        Self { kept: None, notes_steps: true }
+    }
+
+    /// The state after the entry at `index`, and the facts of that entry if it has only now been applied.
     pub fn at(
         &mut self,
         (rules, world, planted): (&'static dyn game::Game, &World, Planted),
@@ -21,29 +51,52 @@ impl StateAhead {
         let (checkpoint, mut applied) = (group.checkpoint(), Applied::default());
         let load = || {
             let state = State::load(rules, checkpoint)?;
-            Some(Box::new((state, group.epoch(), checkpoint.index)))
+            Some(Box::new(Ahead { state, index: checkpoint.index, log: None, steps: VecDeque::new() }))
         };
-        let kept = self.0.take().filter(|it| it.1 == group.epoch() && (checkpoint.index..=index).contains(&it.2));
+        let kept = self.kept.take().filter(|it| it.is_of(group) && it.index <= index);
         let mut ahead = kept.or_else(load)?;
-        for (at, entry) in group.entries_after(ahead.2).take_while(|&(at, _)| at <= index) {
-            (applied, ahead.2) = (Applied::default(), at);
-            ahead.0.apply(world, planted, entry, &mut applied).ok()?;
+        for (at, entry) in group.entries_after(ahead.index).take_while(|&(at, _)| at <= index) {
+            (applied, ahead.index) = (Applied::default(), at);
+            ahead.state.apply(world, planted, entry, &mut applied).ok()?;
+            if self.notes_steps && at.0 + COMMITTED_STEPS > group.applied().0 {
+                let state = &ahead.state;
+                let answers = guard::contain(Some(state.id()), || state.digest_answers(&applied.facts))?;
+                ahead.steps.drain(..(ahead.steps.len() + 1).saturating_sub(MAX_STEPS));
+                ahead.steps.push_back(Step { index: at, events: state.events(), answers });
+            }
         }
-        (ahead.2 == index).then(|| (&self.0.insert(ahead).0, applied.facts))
+        ahead.log = group.hash_at(ahead.index);
+        (ahead.index == index).then(|| (&self.kept.insert(ahead).state, applied.facts))
+    }
+
+    /// A follower's last few, oldest first.
+    pub fn steps(&self) -> impl Iterator<Item = Step> {
+        self.kept.iter().flat_map(|it| it.steps.iter().copied())
+    }
+
+    /// Whether it is a crowd's, and would have to replay a long log to go back to `index`.
+    pub fn is_far_beyond(&self, index: Index) -> bool {
+        self.kept.as_ref().is_some_and(|it| it.index > index && it.state.game.present_count() >= CROWD)
     }
 
     /// Lets a crowd's state follow the applied entries. Thousands of actions may pass between two departures, and to apply them
     /// all in one turn would stall the cell.
     pub fn keep_up(&mut self, setting: (&'static dyn game::Game, &World, Planted), group: &Group) {
-        self.0.take_if(|it| it.1 != group.epoch());
-        if self.0.as_ref().is_some_and(|it| it.0.game.present_count() >= CROWD && it.2 < group.applied()) {
+        self.kept.take_if(|it| !it.is_of(group));
+        if self.kept.as_ref().is_some_and(|it| it.state.game.present_count() >= CROWD && it.index < group.applied()) {
             self.at(setting, group, group.applied());
         }
     }
 
     /// A small state is quick to load again, and most cells export only now and then.
     pub fn drop_if_small(&mut self) {
-        self.0.take_if(|it| it.0.game.present_count() < WORTH_KEEPING);
+        self.kept.take_if(|it| it.state.game.present_count() < WORTH_KEEPING);
+    }
+}
+
+impl Ahead {
+    fn is_of(&self, group: &Group) -> bool {
+        self.log.is_some() && self.log == group.hash_at(self.index)
     }
 }
 

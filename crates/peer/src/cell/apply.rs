@@ -134,6 +134,7 @@ impl State {
             Command::Import(import) => self.import(setting, *import),
             Command::OldImport(import) => self.import(setting, (*import).into()),
             Command::Countersign(_) | Command::Cut { .. } | Command::DigestEvents => {}
+            Command::Show(token) => setting.out.facts.extend(self.holder_of(token).map(Fact::Shown)),
             Command::Forget(number) => {
                 if let Some((to, traveller)) = self.border.outbound.remove(&number)
                     && setting.planted.has(Bug::AbortAfterDeparture)
@@ -191,6 +192,11 @@ impl State {
             Command::Invites(change) => self.invites.apply(change),
             Command::InvitesOfFormat16(change) => self.invites.apply_as_format_16(change),
         }
+    }
+
+    /// For the lab: see `Peer::spoil`.
+    pub fn spoil(&mut self, player: PlayerId, action: &[u8]) -> bool {
+        self.game.act(player, action, &mut Effects::default()).is_ok()
     }
 
     /// Runs a step of the game, and numbers its events. The last of them answers `action`.

@@ -215,6 +215,8 @@ pub(crate) enum Command {
     Post(Contact, protocol::Tag, Box<super::Posting>),
     /// From the head of this entry on, the state has a digest of its events.
     DigestEvents,
+    /// This player waits for a fresh view, so the voters give their word on it. It changes nothing.
+    Show(FencingToken),
 }
 
 impl Command {
@@ -234,7 +236,7 @@ impl Command {
             UnorderedAct { .. } | UnorderedDepart { .. } | UnorderedAbort { .. } => false,
             Post(..) => false,
             Countersign(_) | OldImport(_) | Cut { .. } => false,
-            DigestEvents => false,
+            DigestEvents | Show(_) => false,
         }
     }
 }
@@ -281,6 +283,7 @@ pub(crate) enum Fact {
         number: TransferNumber,
     },
     Arrived(PlayerId),
+    Shown(PlayerId),
     /// Its home has yet to hear where it is.
     NewsForHome(PlayerId),
     Delivered {
@@ -315,6 +318,8 @@ pub(crate) struct Applied {
     pub events: Vec<Committed>,
     pub sealed: Vec<(ChunkRef, Bytes)>,
     pub facts: Vec<Fact>,
+    /// Only a coordinator fills this in.
+    pub answers: Vec<super::AnswerDigest>,
     /// How many commands have been applied to their end.
     pub obeyed: usize,
 }

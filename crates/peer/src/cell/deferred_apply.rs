@@ -30,6 +30,7 @@ impl DeferredApply {
             match command {
                 Command::Login { .. } | Command::Register { .. } => self.crowd += 1,
                 Command::OldLogin { .. } | Command::OldRegister { .. } | Command::Arrive(..) => self.crowd += 1,
+                Command::Show(_) => self.crowd = self.crowd.max(1),
                 Command::Import(import) if matches!(import.export, Export::Delivery(_)) => self.crowd += 1,
                 Command::Act { action, .. } | Command::UnorderedAct { action, .. } | Command::OldAct { action, .. } => {
                     let Intent { bulk, stores, .. } = rules.inspect(&action).unwrap_or_default();

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Hash, PlayerId, Tick, World, encode};
 
 use super::{
-    Command, Cut, Delivery, Departure, Endorsement, Fact, Image, Past, Proposal, Receipt, Setting, State,
+    Command, Cut, Delivery, Departure, Endorsement, Fact, Founding, Image, Past, Proposal, Receipt, Setting, State,
     TransferNumber, Whereabouts, tree,
 };
 
@@ -40,6 +40,8 @@ pub(crate) enum ExportSummary {
         image: Image,
         now: Tick,
     },
+    /// For the founders of a ward's successor, and for no cell. It goes with no cut.
+    Founding(Hash),
 }
 
 /// An export at its receiver.
@@ -87,6 +89,17 @@ impl ExportSummary {
             return Subject::new(world.id(), from, &(to, self));
         }
         Subject::new(world.id(), from, &(to, self, cut))
+    }
+}
+
+impl Founding {
+    pub fn summary(&self) -> ExportSummary {
+        ExportSummary::Founding(Hash::of(&encode(self)))
+    }
+
+    /// What the custodian's voters sign.
+    pub fn subject(&self, world: &World, custodian: CellId, ward: CellId) -> Subject {
+        self.summary().subject(world, (custodian, ward), Cut::default())
     }
 }
 
@@ -157,6 +170,10 @@ impl State {
         match *summary {
             ExportSummary::Image { ref image, now } => {
                 self.image(cut) == Some(image) && self.game.tick().0 <= now.0.saturating_add(STALEST_TIME)
+            }
+            ExportSummary::Founding(hash) => {
+                let founding = self.custody.successors.get(&to).and_then(|it| it.founding.as_ref());
+                founding.is_some_and(|it| Hash::of(&encode(it)) == hash)
             }
             // An earlier number would hide that this came after the cut.
             _ if cut != self.cut() => false,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::Refusal;
+use protocol::{Outcome, Refusal};
 use wire::{Bytes, Contact, Hash, PlayerId, Signature, Time};
 
 use super::rationing::can_make_an_exception;
@@ -85,10 +85,22 @@ impl Coordinator {
         self.audience.hear(net, player);
         match session.recall(key) {
             Recall::Known(_) if net.is_backed_up() => return,
+            // The words on it may be lost. Another entry repeats the recorded outcome, and changes nothing.
+            Recall::Known(_) if self.answers.withdraw(player.id, key) => {
+                return self.refuse_in_the_log(net.now, token, asking, Refusal::Overtaken);
+            }
+            Recall::Known(_) if self.undecided.get(&token).is_some_and(|it| it.iter().any(|&(of, _)| of == key)) => {
+                return;
+            }
+            // Its event is held for the voters' words.
+            Recall::Known(Outcome::Saved { cell: of, version })
+                if of == cell && desk.env.feeds.is_holding(cell, version) =>
+            {
+                return;
+            }
             Recall::Known(outcome) => {
                 net.rare(cell, Rare::RetryAnsweredFromRecord);
-                net.answer(&player, cell, Answer::Outcome(key, outcome));
-                return self.have_borne_out(desk, player.id, key, outcome);
+                return net.answer(&player, cell, Answer::Outcome(key, outcome));
             }
             Recall::New => {}
         }

@@ -15,7 +15,8 @@ use crate::sizes::CROWD;
 
 impl Coordinator {
     /// Passes on what has just been applied. The cell's version was `before` until then.
-    pub fn on_applied(&mut self, desk: &mut Desk, before: Version, Applied { events, facts, .. }: Applied) {
+    pub fn on_applied(&mut self, desk: &mut Desk, before: Version, Applied { events, facts, answers, .. }: Applied) {
+        self.answers.open(answers);
         self.committed_at = Some(desk.env.net.now);
         if !self.audience.is_empty() {
             let mut batch = EventBatch::new(self.epoch, before, desk.state.game.tick(), events);
@@ -53,8 +54,8 @@ impl Coordinator {
                 Question::SessionRequest { asked, fresh_at: Some(seen), .. } if seen <= desk.state.version => {
                     self.under_way.remove(&Repeatable::SessionRequest(asker.id, asked));
                 }
-                Question::SessionRequest { login, asked, config, .. } => {
-                    self.send_session_reply(desk, asker, login, asked, config)
+                Question::SessionRequest { login, asked, config, needs_view, .. } => {
+                    self.send_session_reply(desk, asker, (login, asked), config, needs_view)
                 }
                 Question::Cut(tag, cut) => self.show_image(desk, asker, tag, cut),
                 Question::Order(question) => self.answer_order(desk, asker, question),
@@ -67,6 +68,7 @@ impl Coordinator {
                 Question::Admission(maker, code) => self.answer_application(desk, asker, maker, code),
             }
         }
+        self.answers.close(desk);
     }
 
     /// Entries are about to be applied, whose events must follow on from the root's replicated view.
@@ -77,11 +79,8 @@ impl Coordinator {
     }
 
     /// Outside crowds, a player believes `saved` only from a majority (`player/confirming.rs`).
-    /// Behind a queue most copies are of actions whose events are on their way. So only one in eight is borne out,
-    /// which does for any other, since it is sent again.
     pub fn have_borne_out(&self, desk: &mut Desk, player: PlayerId, key: RequestKey, outcome: Outcome) {
-        let is_needed = matches!(outcome, Outcome::Saved { .. }) && desk.state.game.present_count() < CROWD;
-        if is_needed && (!desk.env.net.is_backed_up() || desk.env.net.rng.u8(..8) == 0) {
+        if matches!(outcome, Outcome::Saved { .. }) && desk.state.game.present_count() < CROWD {
             let question = Message::Feed(self.cell, FeedTalk::Word(WordTalk::AskOutcome(player, key)));
             desk.env.net.ask_voters(desk.group.config().voters().map(|it| &it.contact), question);
         }
@@ -109,7 +108,7 @@ impl Coordinator {
                     self.audience.hear(&mut desk.env.net, player);
                 }
                 if !evident {
-                    desk.env.net.answer(&player, self.cell, Answer::Outcome(key, outcome));
+                    self.answers.send(&mut desk.env.net, self.cell, player, Answer::Outcome(key, outcome));
                 }
                 self.release_early(desk, player.id);
                 // A departure is among the events.
@@ -118,20 +117,21 @@ impl Coordinator {
                 }
             }
             Fact::SessionOpened { player, login, asked } => {
-                self.send_session_reply(desk, player, login, asked, Index(0))
+                self.send_session_reply(desk, player, (login, asked), Index(0), true)
             }
             Fact::LoginIgnored { player, asked } => {
                 _ = self.under_way.remove(&Repeatable::SessionRequest(player, asked))
             }
             Fact::Arrived(player) => {
                 if let Some((contact, (_, session))) = desk.state.contact(player).zip(desk.state.session(player)) {
-                    self.send_session_reply(desk, contact, session.login, 0, Index(0));
+                    self.send_session_reply(desk, contact, (session.login, 0), Index(0), true);
                 }
             }
             Fact::Reserved { player, from, id, room } => {
                 self.under_way.remove(&Repeatable::Reservation(player));
                 self.answer_crossing(desk, player, from, id, room);
             }
+            Fact::Shown(_) => {}
             Fact::NewsForHome(player) => self.outbox.add(now, OutboxItem::TellHome(player)),
             Fact::Aborted => desk.env.net.rare(self.cell, Rare::TransferAborted),
             Fact::Departed { player, number } => {

@@ -210,6 +210,13 @@ impl Audience {
         direct.filter_map(|relay| self.relays.get(relay).copied())
     }
 
+    /// Each watcher whom a relay feeds, after the root's child that it hangs under.
+    pub fn branches(&self) -> impl Iterator<Item = (PeerId, PeerId)> {
+        let parent_of = |peer: &PeerId| self.tree.place_of(*peer)?.0;
+        let top_of = move |peer| std::iter::successors(parent_of(peer), parent_of).take(CROWD).last();
+        self.watchers.keys().filter_map(move |watcher| Some((top_of(watcher)?, *watcher)))
+    }
+
     pub fn needs_signatures(&self) -> bool {
         self.len() >= CROWD || self.has_relays()
     }

@@ -14,7 +14,7 @@ use super::trials::Trial;
 use super::{Coordinator, Desk};
 use crate::cell::{Fact, State};
 use crate::feed::{EventBatch, MAX_DRAFT_BYTES, SplitKey, seal};
-use crate::message::{Appended, Draft, Drafted, FeedTalk, Load, Message, SealedBatch, SessionReply};
+use crate::message::{Appended, Draft, Drafted, FeedTalk, Load, Message, SealedBatch};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -35,7 +35,7 @@ pub(super) struct Drafts {
     pub ahead: Option<Box<State>>,
     open: VecDeque<Open>,
     /// For the travellers whom those entries take in.
-    replies: Vec<(Index, PlayerId, Box<SessionReply>)>,
+    replies: Vec<(Index, PlayerId, Drafted)>,
     /// They get this entry's receipts only so that the voters have sessions with them afterwards.
     strangers: Vec<(Index, Contact)>,
     paid_at: Time,
@@ -120,12 +120,13 @@ impl Coordinator {
         };
         let incarnations = key.as_ref().and_then(|_| desk.group.known_incarnations());
         self.drafts.open.push_back(Open { index, unsent: Some(content), key, incarnations });
-        for fact in applied.facts {
-            if let Fact::Arrived(player) = fact
+        for fact in &applied.facts {
+            if let Fact::Arrived(player) = *fact
                 && let Some((_, session)) = ahead.session(player).filter(|_| !self.audience.has_relays())
+                && let Some(digest) = ahead.digest_answers(&applied.facts)
             {
                 let reply = reply_in(desk, ahead, player, session, Index(0));
-                self.drafts.replies.push((index, player, Box::new(reply)));
+                self.drafts.replies.push((index, player, Drafted::Reply(Box::new(reply), digest)));
             }
         }
         Some(())
@@ -147,7 +148,7 @@ impl Coordinator {
             |index, content| Message::Feed(cell, FeedTalk::Draft(own.up_to(index), Draft { majority, content }));
         for (index, player, reply) in Vec::from_iter(self.drafts.replies.extract_if(.., |it| it.0 <= own.index)) {
             if let Some(traveller) = self.drafted_to(desk.env.net.me).find(|it| it.id == player) {
-                desk.env.net.send_if_easy(&traveller, draft(index, Drafted::Reply(reply)));
+                desk.env.net.send_if_easy(&traveller, draft(index, reply));
             }
         }
         let written = self.drafts.open.iter_mut().take_while(|it| it.index <= own.index);

@@ -170,6 +170,7 @@ impl Coordinator {
         }
         self.send_certified(desk);
         self.on_image_signed(desk, voter, subject, attestation);
+        self.custodian.on_signed(desk, voter, subject, attestation);
     }
 
     fn send_certified(&mut self, desk: &mut Desk) {

@@ -6,6 +6,7 @@
 //! a coordinator that has been deposed without knowing it can be slow but not wrong. Even its [`drafts`] count only on a majority's word.
 
 mod actions;
+mod answers;
 mod applied;
 mod arrivals;
 mod audience;
@@ -105,6 +106,7 @@ enum Question {
         asked: u32,
         config: Index,
         fresh_at: Option<Version>,
+        needs_view: bool,
     },
     Invites {
         serial: u32,
@@ -138,6 +140,7 @@ pub(crate) struct Coordinator {
     audience: Audience,
     arrivals: Arrivals,
     announcement: Announcement,
+    pub answers: answers::Answers,
     queue: VecDeque<Command>,
     /// When the queue must be proposed, even if it is empty. Commands that nobody waits for do not bring this forward.
     propose_by: Time,
@@ -188,6 +191,7 @@ impl Coordinator {
             audience: Audience::inherit(&mut desk.env.net, desk.state, epoch),
             arrivals: Arrivals::default(),
             announcement: Announcement::default(),
+            answers: Default::default(),
             queue: VecDeque::new(),
             propose_by: Time::NEVER,
             rationing: Default::default(),

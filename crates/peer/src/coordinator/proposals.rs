@@ -94,6 +94,7 @@ impl Coordinator {
         let count = self.queue.iter().take_while(fits).count();
         let mut commands: Vec<_> = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
         let withheld = withhold_unvouched(desk, &mut commands);
+        commands.extend(self.showings(desk.state));
         // An idle cell's image stays as it is.
         let is_idle = commands.is_empty() && self.audience.is_empty();
         if !is_idle && !desk.state.digests_events() {

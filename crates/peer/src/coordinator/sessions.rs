@@ -4,11 +4,12 @@ use link::Vitals;
 use wire::{Bug, CellId, Contact, Index, PeerId, PlayerId, Signature};
 
 use super::budget::{ARRIVAL_BYTES, SESSION_BYTES};
-use super::{Coordinator, Desk, FULL_QUEUE, Question, Repeatable};
+use super::{Awaited, Coordinator, Desk, FULL_QUEUE, Question, Repeatable};
 use crate::cell::{Command, Login, SessionRecord, State, tree as family};
 use crate::env::Env;
 use crate::feed::Voters;
 use crate::message::{Answer, Entrance, Hint, SessionReply};
+use crate::sizes::CROWD;
 
 /// About how big a view is: in itself, and for each avatar in it.
 const VIEW_BYTES: (usize, usize) = (4_000, 75);
@@ -26,7 +27,8 @@ impl Coordinator {
 
     pub(super) fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
         let (now, stays_put) = (desk.env.net.now, self.costs_nothing(desk, player, &entrance));
-        let Entrance { login, signature, asked, vitals, perch, config, start, seen, fresh_at, reached } = entrance;
+        let Entrance { login, signature, asked, vitals, perch, config, start, seen, fresh_at, reached, needs_view } =
+            entrance;
         let lacks_sequel = |seen| reached.is_some_and(|index| desk.group.lacks_sequel(&seen, index));
         if seen.is_some_and(|seen| desk.group.lacks(&seen) || lacks_sequel(seen)) {
             desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
@@ -45,10 +47,10 @@ impl Coordinator {
                 false => self.enrol(desk, player, vitals, perch),
             }
             if desk.env.planted.has(Bug::ServeLaggingView) && session.login == login {
-                return self.send_session_reply(desk, player, login, asked, config);
+                return self.send_session_reply(desk, player, (login, asked), config, true);
             }
             return match is_in(desk.state, player, login) {
-                true => self.ask(now, player, Question::SessionRequest { login, asked, config, fresh_at }),
+                true => self.ask(now, player, Question::SessionRequest { login, asked, config, fresh_at, needs_view }),
                 false => self.log_in(desk, player, login, asked, Box::new(signature)),
             };
         }
@@ -152,6 +154,9 @@ impl Coordinator {
         let contacts = config.voters().map(|it| it.contact).collect();
         let voters = Voters::new(config.index, contacts, config.majority(), *planted);
         feeds.host(net, chunks, state, self.epoch, voters);
+        if self.audience.len() < CROWD {
+            feeds.set_branches(self.cell, self.audience.branches());
+        }
     }
 
     pub(super) fn redirect(&self, desk: &mut Desk, player: Contact) {
@@ -167,9 +172,9 @@ impl Coordinator {
         &mut self,
         desk: &mut Desk,
         player: Contact,
-        login: Login,
-        asked: u32,
+        (login, asked): (Login, u32),
         config: Index,
+        needs_view: bool,
     ) {
         self.under_way.remove(&Repeatable::SessionRequest(player.id, asked));
         let state = desk.state;
@@ -182,8 +187,23 @@ impl Coordinator {
         if !self.audience.touch(desk.env.net.now, player) {
             self.enrol(desk, player, Vitals::default(), None);
         }
-        let reply = SessionReply { asked, ..reply_in(desk, state, player.id, session, config) };
-        desk.env.net.answer(&player, self.cell, Answer::SessionReply(Box::new(reply)));
+        let mut reply = Box::new(SessionReply { asked, ..reply_in(desk, state, player.id, session, config) });
+        if needs_view {
+            self.answers.send(&mut desk.env.net, self.cell, player, Answer::SessionReply(reply));
+        } else {
+            reply.private = None;
+            desk.env.net.answer(&player, self.cell, Answer::SessionReply(reply));
+        }
+    }
+
+    /// For the players whom the next entry is to give a view.
+    pub(super) fn showings(&self, state: &State) -> impl Iterator<Item = Command> {
+        self.questions.iter().filter_map(|question| match question {
+            (player, Question::SessionRequest { needs_view: true, .. }, Awaited::Commands(_)) => {
+                Some(Command::Show(state.session(player.id)?.0))
+            }
+            _ => None,
+        })
     }
 
     pub(super) fn log_out(&mut self, desk: &mut Desk, player: PlayerId) {
@@ -215,7 +235,7 @@ pub(super) fn reply_in(
         version: state.version,
         tick: state.game.tick(),
         present: state.game.is_present(player),
-        private: state.game.cell().private(player),
+        private: Some(state.game.cell().private(player)),
         last_action: session.last_action(),
         hint: desk.env.net.hint_of(desk.group).beyond(config),
     }

@@ -8,12 +8,12 @@ use group::Era;
 use link::{Care, Class};
 use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, Index, PeerId, Signature, Tick, Time, Version, decode, encode};
 
-use super::agreement::{Agreement, Held};
+use super::agreement::{Agreement, Held, send_joint};
 use super::drafts::Drafts;
 use super::replicated_view::Reach;
 use super::{EventBatch, ReplicatedView};
 use crate::cell::Events;
-use crate::message::{Appended, FeedTalk, Message, RouteTalk, SealedBatch, WordTalk};
+use crate::message::{Appended, FeedTalk, JointWord, KeyTag, Message, RouteTalk, SealedBatch, WordTalk};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -193,6 +193,9 @@ impl Feed {
         if self.signers.front().is_none_or(|&(latest, _)| latest < epoch) {
             // Its versions are given out again in a later era.
             self.replicated.take_if(|replicated| Era::of(replicated.epoch) < Era::of(epoch));
+            if coordinator != net.me.id {
+                self.drop_unconfirmed_view();
+            }
             self.signers.truncate(2);
             // They may be why it was replaced.
             self.agreement.take_held();
@@ -203,6 +206,11 @@ impl Feed {
                 self.on_batch(net, from, sealed, attachment);
             }
         }
+    }
+
+    /// At a change of coordinator. The last one may have made it from a faulty state, and been replaced for that.
+    pub fn drop_unconfirmed_view(&mut self) {
+        self.replicated.take_if(|it| !it.is_confirmed && !self.relay);
     }
 
     pub fn on_assign(
@@ -436,9 +444,16 @@ impl Feed {
             Some(signature) => parent.id.signed(SIGNED_BATCH, &signed_form(net, self.cell, &sealed.batch), signature),
             None => self.children.is_empty(),
         };
+        // A crowd's watcher holds nothing, since the batch that follows comes without words.
+        let is_borne_out = |batch: &EventBatch| {
+            let shown = self.replicated.as_ref().map(|it| self.agreement.end(it.events()));
+            !self.believes_its_root(sealed.signature.is_some())
+                || shown.is_some_and(|shown| self.agreement.bears_out(shown, batch, parent.id))
+        };
         if let Some(batch) = self.open(net, parent.id, &sealed)
             && self.is_next(&batch)
             && !self.holds(&batch)
+            && is_borne_out(&batch)
             && can_pass_on()
         {
             self.hear(net, parent.id);
@@ -477,18 +492,22 @@ impl Feed {
         self.replicated.as_ref().is_some_and(|it| it.view.population() >= least)
     }
 
+    /// A relay without a player shows nobody anything, and its children judge for themselves.
+    fn believes_its_root(&self, is_signed: bool) -> bool {
+        self.parent.is_some() && (self.is_crowd(is_signed) || self.relay && !self.is_followed)
+    }
+
     /// Takes a batch, and passes it on once a majority bears it out. If it `is_drafted`, the children will most likely have its
     /// events before it comes.
     pub fn publish(&mut self, net: &mut Net, batch: EventBatch, sealed: SealedBatch, is_drafted: bool) {
         let Some(shown) = self.replicated.as_ref().filter(|_| self.is_next(&batch)).map(|it| it.events()) else {
             return;
         };
-        // A relay without a player shows nobody anything, and its children judge for themselves.
-        let needs_no_words = self.is_crowd(sealed.signature.is_some()) || self.relay && !self.is_followed;
+        let needs_no_words = self.believes_its_root(sealed.signature.is_some());
         let held = Held { batch, sealed, is_drafted };
         if needs_no_words {
             for held in self.agreement.take_held().into_iter().chain([held]) {
-                self.show(net, held, false);
+                self.show(net, held, None);
             }
         } else if !self.agreement.is_full() {
             self.agreement.hold(shown, held);
@@ -502,17 +521,19 @@ impl Feed {
         let is_root = self.parent.is_none();
         let teller = if is_root { Some(net.me.id) } else { self.signers.front().map(|&(_, signer)| signer) };
         let agreed = self.agreement.agreed(net, self.cell, teller).unwrap_or(shown);
-        let released = self.agreement.release(agreed);
-        let first_with_events = released.iter().position(|it| it.batch.version() > shown).filter(|_| is_root);
-        for (place, held) in released.into_iter().enumerate() {
-            self.show(net, held, Some(place) == first_with_events);
+        let (released, mut unsent_words) = self.agreement.release(agreed);
+        for held in released {
+            let needs_words =
+                is_root && held.batch.version() > shown && !self.is_crowd(held.sealed.signature.is_some());
+            self.show(net, held, unsent_words.take_if(|_| needs_words));
         }
         if is_root || self.is_followed {
             self.agreement.expect_words(net.now);
         }
     }
 
-    fn show(&mut self, net: &mut Net, Held { batch, sealed, is_drafted }: Held, with_words: bool) {
+    /// The children get the voters' words on `words_on` beside it.
+    fn show(&mut self, net: &mut Net, Held { batch, sealed, is_drafted }: Held, words_on: Option<Events>) {
         let Some(replicated) = self.replicated.as_mut() else { return };
         let care = match replicated.view.population() {
             QUIET_CELL.. => Care::Reliable,
@@ -523,14 +544,28 @@ impl Feed {
         };
         replicated.take(batch, sealed);
         replicated.forget_old(!self.children.is_empty());
-        if with_words {
-            let mut watchers = Vec::from_iter(self.children.iter().filter(|it| it.sent.is_some()).map(|it| it.contact));
-            let mut waiting = self.agreement.waiting(net);
-            waiting.retain(|it| watchers.iter().all(|child| child.id != it.id));
-            watchers.append(&mut waiting);
-            watchers.iter().for_each(|watcher| self.agreement.pass_on(net, self.cell, watcher, care));
+        if let Some(events) = words_on {
+            let joint = self.agreement.joint_word(net.me.id, events);
+            let children = Vec::from_iter(self.children.iter().filter(|it| it.sent.is_some()).map(|it| it.contact));
+            for child in &children {
+                self.agreement.pass_down(net, self.cell, child, joint.as_ref(), care);
+            }
+            for watcher in
+                self.agreement.waiting(net).iter().filter(|it| children.iter().all(|child| child.id != it.id))
+            {
+                self.agreement.pass_on(net, self.cell, watcher, care);
+            }
         }
         self.pour(net, care);
+    }
+
+    /// Gives each child its own code, and those of the players who hang further down.
+    pub fn relay_word(&self, net: &mut Net, config: Index, word: &JointWord) {
+        let known = Vec::from_iter(self.children.iter().map(|it| it.contact.id).chain([net.me.id]).map(KeyTag::of));
+        for Child { contact, .. } in &self.children {
+            let part = word.only_for(|tag| tag == KeyTag::of(contact.id) || !known.contains(&tag));
+            send_joint(net, self.cell, contact, (config, part), Care::Reliable);
+        }
     }
 
     /// Asks for the words that held events lack, if it is time to.

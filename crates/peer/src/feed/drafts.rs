@@ -6,8 +6,8 @@
 use group::Receipt;
 use wire::{Bug, CellId, Contact, Index, PeerId, Planted};
 
-use super::Feeds;
 use super::locks::unlock;
+use super::{AnswerWords, Feeds};
 use crate::message::{Answer, Draft, Drafted, Hint, KeyShare, Message, RouteTalk, SealedBatch};
 use crate::net::{Net, Signal};
 
@@ -32,6 +32,7 @@ pub(super) struct Drafts {
     receipts: Vec<(PeerId, Receipt)>,
     /// Each with the receipt for just its entry.
     shares: Vec<(Receipt, KeyShare)>,
+    pub answers: AnswerWords,
 }
 
 struct Waiting {
@@ -46,7 +47,7 @@ impl Drafts {
     fn hold(&mut self, draft: Waiting) {
         let fits = match &draft.content {
             Drafted::Batch(batch) | Drafted::Locked(batch, _) => batch.len() <= MAX_DRAFT_BYTES,
-            Drafted::Reply(reply) => wire::encoded_len(reply) <= MAX_REPLY_BYTES,
+            Drafted::Reply(reply, _) => wire::encoded_len(reply) <= MAX_REPLY_BYTES,
         };
         self.waiting.drain(..(self.waiting.len() + 1).saturating_sub(MAX_DRAFTS));
         self.waiting.extend(fits.then_some(draft));
@@ -70,7 +71,14 @@ impl Drafts {
         }
         let is_committed = |it: &mut Waiting| {
             let lacks_shares = || 1 + shares_of(&self.shares, it.own).count() < it.majority;
-            self.receipts.iter().filter(|(_, receipt)| receipt.covers(&it.own)).count() >= it.majority
+            let agrees = |voter: PeerId| match it.content {
+                Drafted::Reply(_, digest) if voter != it.coordinator.id => {
+                    self.answers.agrees(voter, digest) == Some(true)
+                }
+                _ => true,
+            };
+            self.receipts.iter().filter(|(voter, receipt)| receipt.covers(&it.own) && agrees(*voter)).count()
+                >= it.majority
                 && !(matches!(it.content, Drafted::Locked(..)) && lacks_shares())
         };
         self.waiting.extract_if(.., is_committed).collect()
@@ -98,6 +106,10 @@ impl Feeds {
         if receipt.config != hint.config || hint.voters.iter().all(|voter| voter.id != from.id) {
             return;
         }
+        // A relay's player may have left, and with it whoever kept these up to date.
+        if !feed.is_followed && feed.agreement.voters.config != hint.config {
+            feed.agreement.voters = super::Voters::new(hint.config, hint.voters.clone(), hint.majority(), planted);
+        }
         match with {
             WithReceipt::Draft(Draft { majority, content }) if is_coordinator => {
                 let majority = usize::from(majority).max(hint.majority());
@@ -115,7 +127,7 @@ impl Feeds {
                     let signature = Some(unlock(&locked, &Vec::from_iter(shares_of(&feed.drafts.shares, own))));
                     feed.take_committed_draft(net, SealedBatch { batch, signature });
                 }
-                Drafted::Reply(reply) => {
+                Drafted::Reply(reply, _) => {
                     let reply = Message::Answer(cell, Answer::SessionReply(reply));
                     net.signals.push_back(Signal::Proven(coordinator, Box::new(reply)));
                 }

@@ -21,7 +21,8 @@ use game::Game;
 use link::Care;
 use wire::{Blob, CellId, ChunkRef, Contact, Epoch, Hash, Index, PeerId, Planted, Time};
 
-pub(crate) use self::agreement::Voters;
+use self::agreement::WORD_BYTES;
+pub(crate) use self::agreement::{AnswerWords, Voters};
 use self::cell_feed::{Feed, LEASE};
 pub(crate) use self::cell_feed::{seal, sign_pass};
 pub(crate) use self::drafts::{MAX_DRAFT_BYTES, WithReceipt};
@@ -29,7 +30,7 @@ pub(crate) use self::locks::SplitKey;
 pub(crate) use self::replicated_view::{EventBatch, PARENT_TICKS, ReplicatedView};
 use crate::cell::{Events, State};
 use crate::chunks::{Chunks, Reader};
-use crate::message::{CellRequest, Code, CodedWord, FeedTalk, Hint, KeyTag, Message, RouteTalk};
+use crate::message::{CellRequest, Code, CodedWord, FeedTalk, Hint, JointWord, KeyTag, Message, RouteTalk, Said};
 use crate::net::Net;
 use crate::routes::Routes;
 use crate::sizes::CROWD;
@@ -124,6 +125,7 @@ impl Feeds {
         }
         (feed.until, feed.relay, feed.agreement.voters) = (net.now + LEASE, false, voters);
         if let Some(parent) = feed.parent.take() {
+            feed.drop_unconfirmed_view();
             net.send(&parent, Message::Feed(cell, FeedTalk::Unsubscribe));
         }
         if feed.agreement.last_held().is_some_and(|it| it.epoch != epoch) {
@@ -163,7 +165,7 @@ impl Feeds {
         if let Some(feed) = self.feeds.get_mut(&cell).filter(|it| can_be_borne_out && !it.has_left_era_of(batch.epoch))
         {
             if batch.version() > batch.after && !feed.is_crowd(view.is_some()) {
-                size += feed.agreement.voters.majority.saturating_sub(1) * size_of::<CodedWord>();
+                size += WORD_BYTES * usize::from(feed.agreement.voters.majority > 1);
             }
             feed.publish(net, batch, sealed, is_drafted);
             self.stir(cell);
@@ -195,6 +197,23 @@ impl Feeds {
         }
     }
 
+    /// The same, in a receipt.
+    pub fn on_said(&mut self, net: &mut Net, cell: CellId, voter: PeerId, said: Said) {
+        let Some(feed) = self.feeds.get_mut(&cell) else { return };
+        feed.drafts.answers.hear(voter, said.answers);
+        for events in said.events.into_iter().take(CROWD) {
+            feed.agreement.on_word(net, cell, voter, events, Vec::new());
+        }
+        self.show_agreed(net, cell);
+    }
+
+    /// The player is about to be shown this cell.
+    pub fn confirm_view(&mut self, cell: CellId) {
+        if let Some(replicated) = self.feeds.get_mut(&cell).and_then(|it| it.replicated.as_mut()) {
+            replicated.is_confirmed = true;
+        }
+    }
+
     pub fn on_passed_words(
         &mut self,
         net: &mut Net,
@@ -203,13 +222,35 @@ impl Feeds {
         config: Index,
         words: Vec<CodedWord>,
     ) {
-        let Some(feed) = self.feeds.get_mut(&cell).filter(|it| it.is_signer(from.id)) else { return };
+        if self.feeds.get(&cell).is_some_and(|it| it.is_signer(from.id)) {
+            self.take_words(net, cell, from, config, words);
+        }
+    }
+
+    pub fn on_joint_word(&mut self, net: &mut Net, cell: CellId, from: Contact, config: Index, word: JointWord) {
+        let is_sound = word.codes.len() <= 2 * CROWD && word.voters.len() <= group::Configuration::MAX;
+        let Some(feed) = self.feeds.get(&cell).filter(|it| is_sound && it.is_fed_by(from.id)) else { return };
+        feed.relay_word(net, config, &word);
+        let JointWord { voters, version, codes } = word.only_for(|tag| tag == KeyTag::of(net.me.id));
+        let own = codes.into_iter().map(|(_, code)| CodedWord { voters: voters.clone(), version, code });
+        self.take_words(net, cell, from, config, own.collect());
+    }
+
+    fn take_words(&mut self, net: &mut Net, cell: CellId, from: Contact, config: Index, words: Vec<CodedWord>) {
+        let Some(feed) = self.feeds.get_mut(&cell) else { return };
         let known = feed.agreement.voters.config;
-        if feed.is_followed && config > known {
+        if feed.is_followed && config > known && feed.is_signer(from.id) {
             net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, config: known }));
         }
         feed.agreement.on_coded(words);
         self.show_agreed(net, cell);
+    }
+
+    /// At the root. Each pair is one of its children, and a watcher under that.
+    pub fn set_branches(&mut self, cell: CellId, branches: impl Iterator<Item = (PeerId, PeerId)>) {
+        if let Some(feed) = self.feeds.get_mut(&cell) {
+            feed.agreement.branches = branches.map(|(child, watcher)| (child, KeyTag::of(watcher))).collect();
+        }
     }
 
     pub fn on_words_wanted(&mut self, net: &mut Net, cell: CellId, watcher: Contact) {
@@ -226,12 +267,18 @@ impl Feeds {
         }
     }
 
+    /// Whether the event at `version` still waits for words.
+    pub fn is_holding(&self, cell: CellId, version: wire::Version) -> bool {
+        let is_unshown = self.replicated_view(cell).is_some_and(|it| it.version < version);
+        is_unshown && self.feeds.get(&cell).is_some_and(|it| it.agreement.last_held().is_some())
+    }
+
     /// Whether the root holds events that no majority can bear out.
     pub fn is_disputed(&self, cell: CellId) -> bool {
         self.feeds.get(&cell).is_some_and(|it| it.parent.is_none() && it.agreement.is_disputed())
     }
 
-    /// Whether its coordinator is believed alone.
+    /// Whether only its coordinator waits for the voters' words.
     pub fn is_crowd(&self, cell: CellId) -> bool {
         let is_signed = self.replicated_view(cell).is_some_and(|it| it.proof().is_some());
         self.feeds.get(&cell).is_some_and(|feed| feed.is_crowd(is_signed))

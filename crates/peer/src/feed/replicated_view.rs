@@ -96,6 +96,8 @@ pub(crate) struct ReplicatedView {
     pub epoch: Epoch,
     /// As of the latest batch.
     pub load: Load,
+    /// The player has taken a session reply with it, which its coordinator sent only on a majority's word on the view.
+    pub is_confirmed: bool,
     /// Oldest first, without a gap, and ending at `version`.
     recent: VecDeque<Recent>,
 }
@@ -111,7 +113,7 @@ pub(crate) struct Recent {
 impl ReplicatedView {
     pub fn new(view: Box<dyn View>, version: Version, tick: Tick, epoch: Epoch) -> Self {
         let digest = EventDigest::default();
-        Self { view, version, digest, tick, epoch, load: Load::Light, recent: VecDeque::new() }
+        Self { view, version, digest, tick, epoch, load: Load::Light, is_confirmed: false, recent: VecDeque::new() }
     }
 
     pub fn events(&self) -> Events {

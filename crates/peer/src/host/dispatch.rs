@@ -41,6 +41,9 @@ impl Host {
         if message.passes_for_another(from.id) || self.ignores_a_twin(&env.net, from.id, cell, &message) {
             return;
         }
+        if self.withholds_seat(from.id, cell, &message) {
+            return;
+        }
         self.note_who_is_seated(&mut env.net, from.id, cell, &message);
         if message.seeks_coordinator() {
             self.on_overwriter_doubted(env, cell, from.id, Objection::StillAt(message.config()));
@@ -132,6 +135,11 @@ impl Host {
         if let Some(replica) = self.touch(cell) {
             replica.on_word(env, from, talk);
         }
+    }
+
+    /// For the lab.
+    pub fn state_to_spoil(&mut self, cell: CellId) -> Option<&mut crate::cell::State> {
+        self.replicas.get_mut(&cell)?.state_to_spoil()
     }
 
     pub fn on_signing(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SigningTalk) {

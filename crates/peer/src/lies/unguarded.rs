@@ -35,11 +35,9 @@ impl Altered for Unguarded {
                     version: state.version,
                     tick: state.game.tick(),
                     present: true,
-                    private: if state.session(player.id).is_some() {
-                        state.game.cell().private(player.id)
-                    } else {
-                        Bytes::new()
-                    },
+                    private: Some(
+                        state.session(player.id).map_or_else(Bytes::new, |_| state.game.cell().private(player.id)),
+                    ),
                     last_action: ActionId(0),
                     hint: env.net.hint_of(group),
                 };

@@ -103,7 +103,8 @@ pub(crate) struct SessionReply {
     pub version: Version,
     pub tick: Tick,
     pub present: bool,
-    pub private: Bytes,
+    /// `None` for a player who has said that it [needs no view](super::Entrance::needs_view).
+    pub private: Option<Bytes>,
     pub last_action: ActionId,
     pub hint: Hint,
 }

@@ -4,8 +4,8 @@ use group::Receipt;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, Contact, Epoch, Hash, Index, Signature, Tick, Version};
 
-use super::{Appended, SessionReply, WordTalk};
-use crate::cell::Events;
+use super::{Appended, Said, SessionReply, WordTalk};
+use crate::cell::{AnswerDigest, Events};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FeedTalk {
@@ -43,8 +43,8 @@ pub(crate) enum FeedTalk {
     Watchers(Vec<Contact>),
     /// The same: send them your receipt, once your disk has this entry. Add the share only if you know of just these incarnations.
     Notify(Epoch, Index, Option<KeyShare>, #[serde(skip_serializing_if = "Appended::is_absent")] Appended<[u8; 8]>),
-    /// From a voter to a watcher, and outside crowds with what its log has come to.
-    Receipt(Receipt, Vec<(Index, KeyShare)>, Option<Events>),
+    /// From a voter to a watcher, with what its log has come to.
+    Receipt(Receipt, Vec<(Index, KeyShare)>, Said),
     Word(WordTalk),
 }
 
@@ -62,7 +62,7 @@ pub(crate) enum Drafted {
     /// To a relay.
     Locked(Bytes, Box<LockedSignature>),
     /// To the traveller whom the entry takes in.
-    Reply(Box<SessionReply>),
+    Reply(Box<SessionReply>, AnswerDigest),
 }
 
 /// An encoded batch of events, signed by its coordinator if it may pass through other hands.

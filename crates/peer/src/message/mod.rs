@@ -54,7 +54,7 @@ pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) use self::vetting::VettingTalk;
-pub(crate) use self::word::{Code, CodedWord, KeyTag, WordTalk};
+pub(crate) use self::word::{Code, CodedWord, JointWord, KeyTag, Said, WordTalk};
 pub(crate) use crate::cell::{BanPage, Expulsion, KeyPrefix, Ruling};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,6 +152,7 @@ impl Message {
                 FeedTalk::Subscribe { .. }
                 | FeedTalk::Renew
                 | FeedTalk::Word(WordTalk::Wanted | WordTalk::WantedOutcome(_)) => Needs::Admission,
+                FeedTalk::Word(WordTalk::Joint(..)) => Needs::Nothing,
                 FeedTalk::Word(_) => Needs::Seat,
                 FeedTalk::Unsubscribe | FeedTalk::Batch(..) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing

@@ -145,6 +145,8 @@ pub(crate) struct Entrance {
     pub fresh_at: Option<Version>,
     /// The epoch of `seen` has committed at least so far.
     pub reached: Option<Index>,
+    /// False if the player follows this cell's events, and only asks whether they are current.
+    pub needs_view: bool,
 }
 
 /// Between cells. Each may be repeated at any time.

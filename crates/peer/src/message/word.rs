@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Index, PeerId, PlayerId, Version};
 
-use crate::cell::{Events, RequestKey};
+use crate::cell::{AnswerDigest, Events, RequestKey};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum WordTalk {
@@ -13,7 +13,7 @@ pub(crate) enum WordTalk {
     Passed(Index, Vec<CodedWord>),
     /// From a watcher to the coordinator: I hold events that too few have borne out.
     Wanted,
-    /// The same from a player who is told that its departure is saved, and does not follow the events that would show it.
+    /// The same from a player who is told that an action is saved, and will get no event that shows it.
     WantedOutcome(RequestKey),
     /// From the coordinator to a voter: give your word again, and to this watcher too.
     AskEvents(Option<PlayerId>),
@@ -23,13 +23,35 @@ pub(crate) enum WordTalk {
     Outcome(PlayerId, RequestKey, Code),
     /// From the coordinator to the player: this voter has answered so.
     PassedOutcome(PeerId, RequestKey, Code),
+    /// From a voter to its coordinator: my log gives these answers (`coordinator/answers.rs`).
+    Answers(Vec<AnswerDigest>),
+    /// From a parent to a child, beside a batch, with the index of the coordinator's configuration.
+    Joint(Index, JointWord),
 }
 
-/// The code is of the [`Events`] at `version`, which the watcher works out for itself.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct CodedWord {
-    pub voter: KeyTag,
+/// A majority's word on one batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct JointWord {
+    pub voters: Vec<KeyTag>,
     pub version: Version,
+    /// For the child and for the players under it: all those voters' codes, [joined](Code::join).
+    pub codes: Vec<(KeyTag, Code)>,
+}
+
+/// What a voter says with one acknowledgment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Said {
+    /// After each of the entries, oldest first.
+    pub events: Vec<Events>,
+    pub answers: Vec<AnswerDigest>,
+}
+
+/// The word of one voter or more on the [`Events`] at `version`, which the watcher works out for itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CodedWord {
+    pub voters: Vec<KeyTag>,
+    pub version: Version,
+    /// All of their codes, [joined](Code::join).
     pub code: Code,
 }
 
@@ -40,6 +62,13 @@ pub(crate) struct Code(pub [u8; 8]);
 /// Enough of a key to pick it out from a few dozen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KeyTag([u8; 2]);
+
+impl Code {
+    /// The exclusive or of codes under different keys is as hard to forge as any one of them.
+    pub fn join(self, other: Self) -> Self {
+        Self((u64::from_le_bytes(self.0) ^ u64::from_le_bytes(other.0)).to_le_bytes())
+    }
+}
 
 impl KeyTag {
     pub fn of(PeerId([first, second, ..]): PeerId) -> Self {

@@ -24,6 +24,11 @@ impl Net {
         self.code(voter, voter, cell, said) == Some(code)
     }
 
+    /// What these voters' codes for this peer come to, if each has said that.
+    pub fn joint_code(&mut self, voters: &[PeerId], cell: CellId, said: &impl Serialize) -> Option<Code> {
+        voters.iter().map(|&voter| self.code(voter, voter, cell, said)).reduce(|one, other| Some(one?.join(other?)))?
+    }
+
     fn code(&mut self, other: PeerId, speaker: PeerId, cell: CellId, said: &impl Serialize) -> Option<Code> {
         let keys = &mut self.pair_keys.0;
         if keys.len() >= MAX_KEYS && !keys.contains_key(&other) {

@@ -428,7 +428,7 @@ fn class_of(message: &Message) -> Class {
         Message::Answer(_, crate::message::Answer::Moderation(..)) => Class::Lookup,
         Message::Signing(..) | Message::Vetting(..) => Class::Commit,
         // It must not fall behind the acknowledgment that it goes with.
-        Message::Feed(_, FeedTalk::Word(WordTalk::Events(..))) => Class::Commit,
+        Message::Feed(_, FeedTalk::Word(WordTalk::Events(..) | WordTalk::Answers(_))) => Class::Commit,
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,

@@ -147,7 +147,9 @@ fn cost_of(message: &Message) -> Option<Duration> {
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek | RouteTalk::InTransit) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
         // A question to each voter.
-        Message::Feed(_, FeedTalk::Word(WordTalk::Wanted | WordTalk::WantedOutcome(_))) => 100,
+        Message::Feed(_, FeedTalk::Word(WordTalk::Wanted)) => 100,
+        // The same, but a client that reconnects may retry dozens of actions at once.
+        Message::Feed(_, FeedTalk::Word(WordTalk::WantedOutcome(_))) => 40,
         // A log to replay.
         Message::Route(_, RouteTalk::Check(_)) => 100,
         // A look at every cell that it names.

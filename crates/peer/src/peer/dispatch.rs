@@ -283,14 +283,17 @@ impl Peer {
             Message::Feed(cell, FeedTalk::Word(WordTalk::Passed(config, words))) => {
                 env.feeds.on_passed_words(&mut env.net, cell, from, config, words)
             }
+            Message::Feed(cell, FeedTalk::Word(WordTalk::Joint(config, word))) => {
+                env.feeds.on_joint_word(&mut env.net, cell, from, config, word)
+            }
             Message::Feed(cell, FeedTalk::Word(WordTalk::Wanted)) => {
                 env.feeds.on_words_wanted(&mut env.net, cell, from)
             }
             Message::Feed(cell, FeedTalk::Word(talk)) => host.on_word(env, from, cell, talk),
-            Message::Feed(cell, FeedTalk::Receipt(receipt, shares, events)) => {
+            Message::Feed(cell, FeedTalk::Receipt(receipt, shares, said)) => {
                 host.on_receipt(env, from.id, cell, receipt);
-                if let Some(events) = events.filter(|_| env.routes.is_voter(&env.net, cell, from.id)) {
-                    env.feeds.on_word(&mut env.net, cell, from.id, events, Vec::new());
+                if env.routes.is_voter(&env.net, cell, from.id) {
+                    env.feeds.on_said(&mut env.net, cell, from.id, said);
                 }
                 env.on_receipt(from, cell, receipt, WithReceipt::Shares(shares))
             }

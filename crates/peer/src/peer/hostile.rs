@@ -267,6 +267,11 @@ impl Peer {
         self.env.planted = planted;
     }
 
+    /// As faulty memory might: this peer's state of `cell` takes an action that no log has, and no event shows.
+    pub fn spoil(&mut self, cell: CellId, player: PlayerId, action: &[u8]) -> bool {
+        self.host.state_to_spoil(cell).is_some_and(|state| state.spoil(player, action))
+    }
+
     /// Has a cell thawed that it votes in, though the cell is not frozen, and the world too small for that.
     pub fn give_up_on(&mut self, cell: CellId) {
         self.host.give_up_on(&mut self.env, cell);
@@ -450,10 +455,14 @@ impl Peer {
                     after: Epoch(1),
                     founders: vec![(seat, victim)],
                 };
+                // It names itself as all of the custodian's voters.
+                let (net, mut certificate) = (&self.env.net, group::ExportCertificate::unsigned(vec![me.id]));
+                let subject = founding.subject(&net.world, cell, ward);
+                certificate.add(subject, me.id, certificate.attest(&net.identity, subject, None));
                 Message::Deposit {
                     ward,
                     custodian: cell,
-                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me] }),
+                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me], certificate }),
                 }
             }
             Lie::Succeeded(ward) => {
@@ -537,6 +546,7 @@ impl Peer {
                         seen: None,
                         fresh_at: None,
                         reached: None,
+                        needs_view: true,
                     })),
                 )
             }

@@ -188,6 +188,9 @@ impl Peer {
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
+            Input::GamePanicked(fault) => {
+                self.env.report_fault(fault.cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault)
+            }
             Input::ClientCame(client) => self.greet(client),
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => {

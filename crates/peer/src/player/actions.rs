@@ -214,6 +214,11 @@ impl Actions {
         self.open.get(&key).is_some_and(|open| open.put_to.contains(&Some(cell)))
     }
 
+    /// The voters are asked about an action that is saved without an event, as it is decided.
+    pub fn is_borne_out_unasked(&self, key: RequestKey) -> bool {
+        self.open.get(&key).is_some_and(|open| open.way.is_none() && open.at_large <= 1 && !open.has_a_past)
+    }
+
     /// The open requests that have this id.
     pub fn keys_of(&self, id: ActionId) -> impl Iterator<Item = RequestKey> {
         self.open.keys().copied().filter(move |key| key.id == id)

@@ -1,7 +1,7 @@
 //! Holding a `saved` that no event shows, such as a retry's, until a majority of the voters has it in its records too.
 //!
-//! The coordinator asks them as it answers, and passes their codes on. The action stays open meanwhile, so its next copy
-//! makes up for whatever is lost.
+//! The player has the coordinator ask them, and pass their codes on. Most such answers are to a copy whose event is on its way, and
+//! for those nobody is asked. The action stays open meanwhile, so its next copy makes up for whatever is lost.
 
 use protocol::Outcome;
 use wire::{CellId, Contact, PeerId};
@@ -52,9 +52,11 @@ impl Unconfirmed {
 impl Player {
     pub(super) fn hold_saved(&mut self, env: &mut Env, teller: Contact, cell: CellId, key: RequestKey, saved: Outcome) {
         self.confirming.of(cell, key).told = Some((teller.id, saved));
-        // Nobody is asked about a departure, since its player mostly sees the event.
-        let sees_events = matches!(&self.place, Place::In(visit) if visit.cell == cell);
-        if self.actions.is_crossing() && !sees_events {
+        let will_be_shown = match (&self.place, saved) {
+            (Place::In(visit), Outcome::Saved { cell, version }) => visit.cell == cell && visit.version < version,
+            _ => false,
+        };
+        if !will_be_shown && !self.actions.is_borne_out_unasked(key) && !env.feeds.is_crowd(cell) {
             env.net.send(&teller, Message::Feed(cell, FeedTalk::Word(WordTalk::WantedOutcome(key))));
         }
     }

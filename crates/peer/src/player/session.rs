@@ -74,6 +74,8 @@ impl Player {
                 }
             }
             Place::In(_) => return Time::NEVER,
+            // It was asked for before the view was lost.
+            Place::Seeking { .. } if reply.private.is_none() => {}
             Place::Seeking { landed, .. } => {
                 let had_landed = std::mem::replace(landed, true);
                 if !had_landed {
@@ -90,6 +92,7 @@ impl Player {
                     return impatient;
                 }
                 if let Some((_, reply, _)) = self.session_reply.take() {
+                    env.feeds.confirm_view(cell);
                     // The events that would have answered them may lie before this view.
                     if had_landed && reply.asked > 0 {
                         self.actions.send_afresh();
@@ -185,6 +188,7 @@ impl Player {
             seen,
             fresh_at,
             reached,
+            needs_view: shown.is_none(),
         };
         if env.request(cell, CellRequest::Enter(Box::new(entrance)))
             && let Some(coordinator) = env.routes.coordinator(cell)

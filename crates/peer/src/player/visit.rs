@@ -52,7 +52,7 @@ impl Visit {
             opened,
             present,
             doubt: None,
-            private,
+            private: private.unwrap_or_default(),
             fresh: asked,
             heard: now,
             moved: now,

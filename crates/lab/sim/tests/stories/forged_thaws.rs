@@ -2,8 +2,9 @@
 
 use driftmoor_sim::Sim;
 use peer::Rare;
+use peer::hostile::Lie;
 use stage::PeerNo;
-use wire::{CellId, MemberId, Time};
+use wire::{CellId, MemberId, Planted, Time};
 
 use crate::custodians::{kill, restart, runs};
 use crate::custody::settled_custodian;
@@ -80,11 +81,16 @@ fn nor_while_its_group_is_frozen() {
 #[test]
 #[should_panic(expected = "known issue K51: a custodian's followers check nothing")]
 fn nor_if_one_of_those_keys_coordinates_the_custodian() {
-    let (mut sim, cell) = idle_ward("");
-    let custodian = settled_custodian(&mut sim);
-    let keys = [sim.coordinator(cell).unwrap(), custodian, outsiders(&sim, cell)[0]];
-    pass_for_the_group(&mut sim, cell, keys);
-    assert!(!gets_a_successor(&mut sim), "known issue K51: a custodian's followers check nothing");
+    // In some worlds it hands the custodian over too soon.
+    for seed in 1..=4 {
+        let (mut sim, cell) = idle_ward(&format!("seed = {seed}"));
+        let custodian = settled_custodian(&mut sim);
+        let keys = [sim.coordinator(cell).unwrap(), custodian, outsiders(&sim, cell)[0]];
+        if keys[0] != keys[1] {
+            pass_for_the_group(&mut sim, cell, keys);
+            assert!(!gets_a_successor(&mut sim), "known issue K51: a custodian's followers check nothing");
+        }
+    }
 }
 
 #[test]
@@ -106,4 +112,31 @@ fn a_true_thaw_does_not_start_from_a_log_that_one_voter_has_made_up() {
         "the scene is not set"
     );
     assert!(sim.audit_of(reader, cell).version >= before, "known issue K51: a promised log is not checked");
+}
+
+#[test]
+fn one_voter_of_a_custodian_cannot_wake_a_successor_that_was_never_committed() {
+    assert!(!founds_a_forged_successor(Planted::default()));
+    #[cfg(debug_assertions)]
+    assert!(founds_a_forged_successor(Planted::with(wire::Bug::WakeOnAnySignature)), "the scene is not set");
+}
+
+fn founds_a_forged_successor(victims_bug: Planted) -> bool {
+    let (mut sim, cell) = idle_ward("seed = 1");
+    let (mut voters, custodians) = (sim.voters(cell), sim.voters(ROOT));
+    voters.sort_by_key(|it| custodians.contains(it));
+    let (dead, victim) = (&voters[..5], voters[5]);
+    kill(&mut sim, dead);
+    sim.run_for(secs(5));
+    let liar = *custodians.iter().find(|it| !voters.contains(it) && sim.coordinator(ROOT) != Some(**it)).unwrap();
+    sim.tamper(victim, |peer| peer.plant(victims_bug));
+    let frozen = |sim: &mut Sim| sim.status(victim).hosted.into_iter().find(|it| it.cell == cell).map(|it| it.voters);
+    let before = frozen(&mut sim);
+    (0..8).any(|_| {
+        let (contact, shelf) = (sim.contact(victim), sim.shelf(victim, cell));
+        let lies = [Lie::Succeed(cell), Lie::Thawed(cell, shelf)];
+        sim.tamper(liar, |peer| lies.into_iter().for_each(|lie| peer.lie(contact, ROOT, lie)));
+        sim.run_for(secs(1));
+        frozen(&mut sim) != before
+    })
 }

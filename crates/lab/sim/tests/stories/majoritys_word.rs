@@ -145,3 +145,67 @@ fn a_follower_that_has_made_itself_the_source_of_a_players_events_shows_it_none(
     assert_eq!(sim.peer(player).unwrap().source_of(cell), Some(sim.id(liar)));
     assert!(!was_shown(&sim, player, began));
 }
+
+/// The coordinator alone has the player gather something. No event shows that.
+fn spoil(sim: &mut Sim, coordinator: PeerNo, cell: CellId, player: PeerNo) {
+    let (id, action) = (sim.id(player), wire::encode(&Action::Gather { node: None }));
+    sim.tamper(coordinator, |peer| assert!(peer.spoil(cell, id, &action), "the scene is not set"));
+}
+
+fn has_halted(sim: &mut Sim, peer: PeerNo) -> bool {
+    sim.status(peer).alarms.iter().any(|it| it.trouble == api::Trouble::Diverged)
+}
+
+/// `story` says whether the player was told the truth. That must take the words, and end with the coordinator halted.
+fn takes_the_words(story: fn(&mut Sim, PeerNo, CellId, PeerNo) -> bool) {
+    let (mut sim, player, cell, coordinator) = seatless_player();
+    assert!(story(&mut sim, player, cell, coordinator));
+    assert!(has_halted(&mut sim, coordinator));
+    #[cfg(debug_assertions)]
+    {
+        let (mut sim, player, cell, coordinator) = seatless_player();
+        sim.tamper(coordinator, |peer| peer.plant(wire::Planted::with(wire::Bug::NeedNoWords)));
+        assert!(!story(&mut sim, player, cell, coordinator), "the scene is not set");
+    }
+}
+
+#[test]
+fn a_fresh_view_has_nothing_that_only_its_coordinator_believes() {
+    takes_the_words(|sim, player, cell, coordinator| {
+        let before = sim.look(player).satchel;
+        spoil(sim, coordinator, cell, player);
+        sim.crash(player, DiskFate::Kept);
+        sim.restart(player);
+        sim.gets_through(10, player);
+        sim.look(player).satchel == before
+    });
+}
+
+#[test]
+fn nor_is_an_action_refused_for_such_a_thing() {
+    takes_the_words(|sim, player, cell, coordinator| {
+        // Its drafts come from a second state, which has the truth.
+        lose(sim, &["FeedTalk Draft"], player);
+        let (id, action) = (sim.id(player), wire::encode(&Action::Gather { node: None }));
+        spoil(sim, coordinator, cell, player);
+        sim.tamper(coordinator, |peer| assert!((0..1000).any(|_| !peer.spoil(cell, id, &action))));
+        is_saved(sim.act(player, Action::Gather { node: None }))
+    });
+}
+
+#[test]
+fn a_player_gets_its_view_though_the_first_words_on_it_are_lost() {
+    let (mut sim, player, _, coordinator) = seatless_player();
+    lose(&mut sim, &["WordTalk Answers"], coordinator);
+    sim.crash(player, DiskFate::Kept);
+    sim.restart(player);
+    let began = sim.now();
+    let is_in_play = |sim: &mut Sim| {
+        sim.was_told(player, began, |it| matches!(it, Reply::View { scene, .. } if scene.stale.is_none()))
+    };
+    sim.run_for(secs(3));
+    assert!(!is_in_play(&mut sim));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.within(3, "it is in play", is_in_play);
+    sim.assert_promises_kept();
+}

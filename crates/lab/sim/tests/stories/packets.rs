@@ -97,16 +97,18 @@ fn events_that_have_gone_ahead_in_a_draft_get_no_second_copy() {
     let (mut sim, guest, _) = lone_guest();
     talk(&mut sim, guest, 20);
     let received = |sim: &Sim| sim.peer(guest).unwrap().usage().datagrams_received as usize;
-    // Each action is counted by itself, since a few meet dozens of datagrams that have no message in them.
+    let probed = |sim: &Sim| sim.peers().map(|it| sim.peer(it).unwrap().usage().probing).sum::<u64>();
+    // A probe of an uplink is dozens of datagrams to one partner. An action that meets one is done again.
     let beside_receipts = |_| {
-        let before = received(&sim);
+        let (before, probed_before) = (received(&sim), probed(&sim));
         let heard = overhear(&mut sim, guest, |sim| talk(sim, guest, 1));
-        received(&sim) - before - heard.iter().filter(|(kind, ..)| kind == "FeedTalk Receipt").count()
+        let receipts = heard.iter().filter(|(kind, ..)| kind == "FeedTalk Receipt").count();
+        (probed(&sim) == probed_before).then_some(received(&sim) - before - receipts)
     };
-    let mut others = Vec::from_iter((0..100).map(beside_receipts));
-    others.sort_unstable();
-    // The draft and the batch. The others also meet acknowledgments and pings, but a second copy would leave none with so few.
-    assert!(others[10] <= 2, "datagrams beside each action's receipts: {others:?}");
+    let counts = Vec::from_iter((0..130).filter_map(beside_receipts).take(100));
+    let others: usize = counts.iter().sum();
+    assert_eq!(counts.len(), 100);
+    assert!(others < 490, "{others} datagrams beside the receipts of 100 actions");
     sim.assert_promises_kept();
 }
 

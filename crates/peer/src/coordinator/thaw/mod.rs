@@ -15,6 +15,7 @@ mod claimants;
 mod early;
 mod opposition;
 mod visits;
+mod waking;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use wire::{CellId, Contact, Index, PeerId, Time};
 use self::claimants::Claimants;
 use self::early::Early;
 use self::visits::{Purpose, Visit};
+use self::waking::Waking;
 use super::Desk;
 use crate::cell::{Bond, Command, Contents, Founding, Promise, Report, Thaw, ThawCommand, tree};
 use crate::message::{Answer, CellRequest, DepositTalk, Message, ThawTalk, Wants};
@@ -97,15 +99,6 @@ impl Muster {
     fn is_complete(&self, desk: &Desk) -> bool {
         desk.env.net.now < self.until && desk.group.all_voters_have(Index(self.after.0 + 1))
     }
-}
-
-/// It goes on beside any later thaw: a successor that is frozen needs its founders all the more.
-#[derive(Default)]
-struct Waking {
-    config: Index,
-    due: Time,
-    woken: Vec<PeerId>,
-    tries: u32,
 }
 
 impl Custodian {

@@ -6,9 +6,8 @@ use group::Standing;
 use wire::{CellId, Contact, MemberId, PeerId, Time};
 
 use super::opposition::Opposition;
-use super::{ASK_AGAIN, HOLDERS, VISIT_EVERY, Waking, Ward};
-use crate::Rare;
-use crate::cell::{Claim, Contents, Founding, Promise, Thaw, ThawCommand};
+use super::{ASK_AGAIN, HOLDERS, VISIT_EVERY, Ward};
+use crate::cell::{Claim, Contents, Promise, Thaw, ThawCommand};
 use crate::coordinator::Desk;
 use crate::message::{DepositTalk, Message};
 use crate::net::Net;
@@ -153,36 +152,6 @@ impl Ward {
                 None
             }
         }
-    }
-
-    pub(super) fn wake_founders(&mut self, desk: &mut Desk, cell: CellId, founding: &Founding) -> Option<ThawCommand> {
-        let (now, custodian, callers) = (desk.env.net.now, desk.state.id(), self.callers(desk.env.net.now));
-        if self.waking.config != founding.config {
-            self.waking = Waking { config: founding.config, ..Waking::default() };
-        }
-        let Waking { due, woken, tries, .. } = &mut self.waking;
-        if now < *due {
-            return None;
-        }
-        (*due, *tries) = (now + (ASK_AGAIN * (*tries + 1)).min(VISIT_EVERY), *tries + 1);
-        // A founder is needed until it has woken, or the successor has committed a configuration without it.
-        let later = desk.env.routes.vouched(now, cell).filter(|hint| hint.config > founding.config);
-        let founders = founding.founders.iter().map(|&(_, founder)| founder);
-        let is_needed = |it: &Contact| !woken.contains(&it.id) && later.is_none_or(|hint| hint.names(it.id));
-        let needed: Vec<_> = founders.clone().filter(is_needed).collect();
-        if needed.is_empty() {
-            desk.env.net.rare(cell, Rare::Thawed);
-            return Some(ThawCommand::Settle(founding.config));
-        }
-        if *tries > 1 {
-            desk.env.routes.warm(&mut desk.env.net, cell);
-        }
-        let sources: Vec<_> = founders.chain(callers).collect();
-        for founder in needed {
-            let wake = DepositTalk::Wake { founding: founding.clone(), sources: sources.clone() };
-            desk.env.net.send(&founder, Message::Deposit { ward: cell, custodian, talk: Box::new(wake) });
-        }
-        None
     }
 }
 

@@ -171,7 +171,7 @@ impl Replica {
             called_in: Epoch(0),
             signing: None,
             words: None,
-            ahead: StateAhead::default(),
+            ahead: StateAhead::of_a_follower(),
             owed: None,
             callers: None,
             wake: Time::NEVER,
@@ -357,6 +357,10 @@ impl Replica {
         self.awake.as_ref().map(|awake| &awake.state)
     }
 
+    pub fn state_to_spoil(&mut self) -> Option<&mut State> {
+        self.awake.as_mut().map(|awake| &mut awake.state)
+    }
+
     pub fn coordinator(&self) -> Option<&Coordinator> {
         self.awake.as_ref()?.coordinator.as_ref()
     }
@@ -408,10 +412,10 @@ impl Replica {
         if !is_following {
             self.words = None;
         }
-        if is_following && (self.crowd() > 0 || self.events_logged().is_some()) {
+        if is_following && (self.crowd() > 0 || self.gives_words()) {
             self.ahead.keep_up((env.game, &env.net.world, env.planted), &self.group);
         } else {
-            self.ahead = StateAhead::default();
+            self.ahead = StateAhead::of_a_follower();
         }
     }
 

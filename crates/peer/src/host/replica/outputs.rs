@@ -59,10 +59,9 @@ impl Replica {
             if let Output::Send(to, message) = &output {
                 if let Some(receipt) = message.receipt() {
                     self.sign_logged(env, receipt);
-                    match self.word_with(env, to, receipt).map(|word| Message::Feed(cell, FeedTalk::Word(word))) {
-                        Some(word) if can_spare_any => env.net.send_once(to, word),
-                        Some(word) => env.net.send(to, word),
-                        None => {}
+                    for word in self.words_with(env, to, receipt) {
+                        let word = Message::Feed(cell, FeedTalk::Word(word));
+                        if can_spare_any { env.net.send_once(to, word) } else { env.net.send(to, word) }
                     }
                 }
                 self.accompany(&mut env.net, to, message);
@@ -182,8 +181,13 @@ impl Replica {
             if called_at == Some(awake.index) {
                 awake.draft_in_passing(env, &mut applied);
             }
+            let earlier_facts = applied.facts.len();
             if awake.state.apply(&env.net.world, env.planted, entry, &mut applied).is_err() {
                 return self.halt(env, Trouble::Unreadable);
+            }
+            let needs_words = self.group.config().majority() > 1 && !env.planted.has(wire::Bug::NeedNoWords);
+            if self.group.role() == Role::Coordinator && needs_words {
+                applied.answers.extend(awake.state.digest_answers(&applied.facts[earlier_facts..]));
             }
             (awake.index, awake.log_bytes) = (*index, awake.log_bytes + log_bytes(entry));
         }

@@ -78,7 +78,7 @@ impl Replica {
 
     /// Sends what goes beside a message of the group that is leaving now.
     pub(super) fn accompany(&mut self, net: &mut Net, to: &Contact, message: &group::Message) {
-        let events = self.events_logged();
+        let said = self.last_said();
         if let Some(owed) = &mut self.owed
             && let Some(receipt) = message.receipt()
         {
@@ -90,7 +90,7 @@ impl Replica {
                 let cost = net.time_to_send(RECEIPT_BYTES * owed.watchers.len(), RECEIPT_SHARE);
                 net.receipts_sent_by = net.receipts_sent_by.max(net.now) + cost;
                 let shares = due.iter().filter_map(|it| it.share_with(&receipt)).collect();
-                let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt, shares, events));
+                let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt, shares, said));
                 owed.watchers.iter().for_each(|watcher| net.send_if_easy(watcher, receipt.clone()));
             }
         } else if let Some(coordinator) = self.awake.as_mut().and_then(|it| it.coordinator.as_mut())

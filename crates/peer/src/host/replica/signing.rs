@@ -62,7 +62,7 @@ impl Replica {
     pub(super) fn sign_logged(&mut self, env: &mut Env, receipt: Receipt) {
         let Some(mut signing) = self.signing.take() else { return };
         signing.requests.retain(|(asker, request)| {
-            let is_open = request.index > self.group.applied();
+            let is_open = request.index > self.group.applied() && !self.ahead.is_far_beyond(request.index);
             let Some(receipt) = self.group.receipt_for(request.index, receipt).filter(|_| is_open) else { return true };
             let state = self.ahead.at((env.game, &env.net.world, env.planted), &self.group, request.index);
             if state.is_some_and(|(state, _)| state.bears_out(request.to, request.cut, &request.summary)) {

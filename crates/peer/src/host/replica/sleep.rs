@@ -81,7 +81,9 @@ impl Replica {
             let is_idle =
                 now >= awake.active.min(self.changed) + DOZE && self.group.can_change() && !env.net.is_backed_up();
             // A checkpoint shows whose state is wrong, and that replica halts.
-            let is_disputed = env.feeds.is_disputed(self.cell);
+            let disputes_answers =
+                awake.coordinator.as_ref().is_some_and(|it| it.answers.are_disputed(self.group.config()));
+            let is_disputed = disputes_answers || env.feeds.is_disputed(self.cell);
             let is_due = is_idle || is_long || is_disputed || !self.group.has_certified_checkpoint();
             if is_due
                 && awake.sealed.draft().is_none_or(|it| it.verdict.is_none())

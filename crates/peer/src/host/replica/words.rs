@@ -7,12 +7,14 @@ use wire::{Contact, Epoch, Index, PlayerId};
 use super::Replica;
 use crate::cell::{Events, RequestKey, State, may_bring_players};
 use crate::env::Env;
-use crate::message::{FeedTalk, KeyTag, Message, WordTalk};
+use crate::message::{FeedTalk, KeyTag, Message, Said, WordTalk};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
 /// The latest travellers, who have yet to be shown their own departures.
 const MAX_DEPARTED: usize = 8;
+/// An acknowledgment may be of several entries, and the coordinator may commit any of them by itself.
+const MAX_WORDS_AT_ONCE: usize = 4;
 const MAX_UNANSWERED: usize = 2 * CROWD;
 
 #[derive(Default)]
@@ -21,14 +23,29 @@ pub(super) struct Words {
     logged: (Epoch, Index),
     /// What we last said, and of which entry we first did.
     said: Option<(Events, Index)>,
+    /// For the receipts that go with that acknowledgment.
+    with_last: Said,
     /// The next acknowledgment may be of the entry that decides them.
     unanswered: Vec<(PlayerId, RequestKey)>,
 }
 
 impl Replica {
-    /// An acknowledgment with this receipt is leaving for `coordinator`. Returns the word that goes beside it.
-    pub(super) fn word_with(&mut self, env: &mut Env, coordinator: &Contact, receipt: Receipt) -> Option<WordTalk> {
-        if receipt.epoch != self.group.epoch() || receipt.index < self.group.applied() {
+    /// An acknowledgment with this receipt is leaving for `coordinator`. Returns the words that go beside it.
+    pub(super) fn words_with(&mut self, env: &mut Env, coordinator: &Contact, receipt: Receipt) -> Vec<WordTalk> {
+        let Some(said) = self.say_with(env, coordinator, receipt) else { return Vec::new() };
+        let mut words = Vec::from_iter(said.events.into_iter().filter_map(|it| self.word_on(env, Some(it), None)));
+        if !said.answers.is_empty() {
+            words.push(WordTalk::Answers(said.answers));
+        }
+        words
+    }
+
+    fn say_with(&mut self, env: &mut Env, coordinator: &Contact, receipt: Receipt) -> Option<Said> {
+        let applied = self.group.applied();
+        if let Some(words) = &mut self.words {
+            words.with_last = Said::default();
+        }
+        if receipt.epoch != self.group.epoch() || receipt.index < applied {
             return None;
         }
         let is_watched = self.is_watched(env);
@@ -37,6 +54,7 @@ impl Replica {
         }
         let words = self.words.get_or_insert_default();
         words.said.take_if(|_| words.logged.0 != receipt.epoch);
+        let before = if words.logged.0 == receipt.epoch { words.logged.1 } else { Index(0) };
         words.logged = words.logged.max((receipt.epoch, receipt.index));
         for (player, key) in std::mem::take(&mut words.unanswered) {
             self.tell_outcome(env, coordinator, player, key);
@@ -45,27 +63,40 @@ impl Replica {
             self.words.as_mut()?.said = None;
             return None;
         }
-        let (events, applied) = (self.logged_state(env)?.events(), self.group.applied());
+        let latest = self.logged_state(env)?.events();
         let words = self.words.as_mut()?;
-        let earlier = words.said.filter(|&(said, _)| said == events);
-        words.said = earlier.or(Some((events, receipt.index)));
-        // Until the entry is committed, its first acknowledgment may have been lost.
-        earlier.is_none_or(|(_, since)| since > applied).then(|| self.word_on_events(env, None))?
+        let last_said = words.said.map(|(said, _)| said);
+        let new_steps = self.ahead.steps().filter(|it| it.index > before.max(applied) && Some(it.events) != last_said);
+        let mut events = Vec::from_iter(new_steps.map(|it| it.events).chain([latest]));
+        events.dedup();
+        events.drain(..events.len().saturating_sub(MAX_WORDS_AT_ONCE));
+        // Until an entry is committed, its first acknowledgment may have been lost.
+        let open_steps = self.ahead.steps().filter(|it| it.index > before.min(applied));
+        let mut said = Said { events, answers: open_steps.filter_map(|it| it.answers).collect() };
+        words.with_last = said.clone();
+        match words.said {
+            Some((earlier, since)) if earlier == latest && since <= applied => said.events.clear(),
+            Some((earlier, _)) if earlier == latest => {}
+            _ => words.said = Some((latest, receipt.index)),
+        }
+        Some(said)
     }
 
-    /// What our last acknowledgment came to, if the cell's watchers wait for such words.
-    pub(super) fn events_logged(&self) -> Option<Events> {
-        Some(self.words.as_ref()?.said?.0)
+    /// Whether the cell's watchers wait for our words.
+    pub(super) fn gives_words(&self) -> bool {
+        self.words.as_ref().is_some_and(|it| it.said.is_some())
     }
 
-    /// Whether it has players, or may be about to, and they are no crowd. No other cell is worth loading a state for.
+    /// What our last acknowledgment came to.
+    pub(super) fn last_said(&self) -> Said {
+        self.words.as_ref().map(|it| it.with_last.clone()).unwrap_or_default()
+    }
+
+    /// Whether it has players, or may be about to. No other cell is worth loading a state for.
     fn is_watched(&self, env: &Env) -> bool {
         let brings_players =
             |entry: &group::Entry| matches!(&entry.payload, Payload::Data(_)) && may_bring_players(env.game, entry);
-        match self.crowd() {
-            0 => self.group.entries_after(self.group.applied()).any(|(_, entry)| brings_players(entry)),
-            players => players < CROWD,
-        }
+        self.crowd() > 0 || self.group.entries_after(self.group.applied()).any(|(_, entry)| brings_players(entry))
     }
 
     /// As of the last entry that is known to be on our disk.
@@ -75,15 +106,20 @@ impl Replica {
         Some(self.ahead.at((env.game, &env.net.world, env.planted), &self.group, index)?.0)
     }
 
-    fn word_on_events(&mut self, env: &mut Env, asker: Option<PlayerId>) -> Option<WordTalk> {
+    /// On these `events`, or else on the latest. A crowd's players get no codes, since only its root waits for words.
+    fn word_on(&mut self, env: &mut Env, events: Option<Events>, asker: Option<PlayerId>) -> Option<WordTalk> {
         let (cell, coordinator) = (self.cell, self.group.coordinator().map(|it| it.id));
+        let is_crowd = self.crowd() >= CROWD;
         let state = self.logged_state(env)?;
-        let departed = state.border.outbound.values().rev().take(MAX_DEPARTED).map(|(_, it)| it.player);
-        let mut players = Vec::from_iter(asker.into_iter().chain(departed).chain(state.game.present().take(CROWD)));
+        let mut players = Vec::from_iter(asker);
+        if !is_crowd {
+            players.extend(state.border.outbound.values().rev().take(MAX_DEPARTED).map(|(_, it)| it.player));
+            players.extend(state.game.present().take(CROWD));
+        }
         players.retain(|&player| Some(player) != coordinator);
         players.sort_unstable();
         players.dedup();
-        let events = state.events();
+        let events = events.unwrap_or(state.events());
         let code_for = |player| Some((KeyTag::of(player), env.net.code_for(player, cell, &events)?));
         Some(WordTalk::Events(events, players.into_iter().filter_map(code_for).collect()))
     }
@@ -119,8 +155,11 @@ impl Replica {
                     env.feeds.mind_attachment(&mut env.net, &mut env.chunks, self.cell);
                 }
             }
+            WordTalk::Answers(digests) if self.is_coordinating_awake() => {
+                self.coordinate(env, |coordinator, desk| coordinator.on_answers(desk, from.id, digests));
+            }
             WordTalk::AskEvents(watcher) => {
-                if let Some(word) = self.word_on_events(env, watcher) {
+                if let Some(word) = self.word_on(env, None, watcher) {
                     self.send_word(&mut env.net, &from, word);
                 }
             }
@@ -137,8 +176,8 @@ impl Replica {
                     self.send_word(&mut env.net, &player, WordTalk::PassedOutcome(from.id, key, code));
                 }
             }
-            WordTalk::Outcome(..) | WordTalk::WantedOutcome(_) => {}
-            WordTalk::Passed(..) | WordTalk::Wanted | WordTalk::PassedOutcome(..) => {}
+            WordTalk::Outcome(..) | WordTalk::WantedOutcome(_) | WordTalk::Answers(_) => {}
+            WordTalk::Passed(..) | WordTalk::Joint(..) | WordTalk::Wanted | WordTalk::PassedOutcome(..) => {}
         }
     }
 }

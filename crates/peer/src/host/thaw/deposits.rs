@@ -105,7 +105,16 @@ impl Host {
             DepositTalk::Wake { founding, .. } if self.founders_seat(ward, &founding).is_none() => {
                 return answer(env, from, custodian, ward, ThawTalk::Woken);
             }
-            DepositTalk::Wake { founding, sources } => {
+            DepositTalk::Wake { founding, sources, certificate } => {
+                if !certificate.certifies(founding.subject(&env.net.world, custodian, ward)) {
+                    return;
+                }
+                if !env.routes.knows_signers(custodian, &certificate) && !env.planted.has(wire::Bug::WakeOnAnySignature)
+                {
+                    let talk = Box::new(DepositTalk::Wake { founding, sources, certificate });
+                    let again = (from, Message::Deposit { ward, custodian, talk });
+                    return env.routes.seek_signers(&mut env.net, custodian, Some(again));
+                }
                 (founding.contents.clone(), sources, Job::Wake(founding, BTreeMap::new()))
             }
         };
