@@ -44,8 +44,10 @@ The freeze needs a first machine that votes alone in one cell and as one of a pa
 | The first machine learns that the later log was another folder's, and takes its verdict back | Evidence comes in four ways and any order, and is on disk at once. It changes the restart rule, and needs a model. |
 | **Friends give no pair's seat back while a cell waits for that key alone** | Chosen. To the restart rule it is only a lost message. |
 
+**Failed.** To withhold the seat only while that cell had no coordinator came too late, since a friend names the first machine for five seconds more. And a stale learner gave the seat in the friend's place, so the friend now withholds its confirmation too.
+
 **Cost.** If the first machine is gone for good, its pairs now wait too. That world has a frozen cell anyway, and its way out is a successor.
 
 **Test.** `twins::nor_does_one_that_stood_in_…`, on 19 seeds, was the expected failure.
 
-**Left.** The stalls. And a friend cannot wait for a cell that it has never heard of, such as one that the first machine gave birth to in those seconds. The random runs were not repeated.
+**Left.** The stalls. And a friend cannot wait for a cell that it has never heard of, such as one that the first machine gave birth to in those seconds. One that restarts forgets whose confirmation it was withholding. The random runs were not repeated.

@@ -1095,3 +1095,4 @@ No second reader yet.
 - The three planted bugs no longer turn the words off. Each story runs with the bug and `NeedNoWords`, and must be caught as before. It also runs with the bug alone, where no player may be misled. `without_the_words_players_are_shown_them` is aimed at the words alone.
 - `rolled_back_disks::no_word_opens_…` demanded that `vouch` be taken while the friend is cut off, and `old_folders::a_lone_voter_that_has_lost_one_saved_action_…` once he has left. That was K5. Both now demand the refusal. The second then expels him, and goes on as before.
 - The expected failure `forged_thaws::nor_if_one_of_those_keys_…` passed once the liar happened to hand the custodian over. It now demands no successor on any of four seeds.
+- `settled_custodian` waits for a coordinator that stays 60 s, where it was 30. A review of the root's place at 45 s handed it over, and two stories of `custodians::` found their scenes not set.

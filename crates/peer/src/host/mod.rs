@@ -53,6 +53,7 @@ pub(crate) struct Host {
     seats: Seats,
     called_seats: CalledSeats,
     ignored_twins: BTreeSet<PeerId>,
+    withheld_seats: BTreeSet<(PeerId, CellId)>,
     snapshots: PendingSnapshots,
     bequests: Bequests,
     weight_of_the_unborn: usize,

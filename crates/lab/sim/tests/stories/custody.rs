@@ -67,7 +67,7 @@ fn neighbourhood(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
 pub fn settled_custodian(sim: &mut Sim) -> PeerNo {
     let stays = |_| {
         let custodian = sim.coordinator(ROOT);
-        let has_gone = sim.run_until(secs(30), |sim| sim.coordinator(ROOT) != custodian);
+        let has_gone = sim.run_until(secs(60), |sim| sim.coordinator(ROOT) != custodian);
         custodian.filter(|_| !has_gone)
     };
     (0..10).find_map(stays).expect("the scene is not set: the root keeps changing hands")
