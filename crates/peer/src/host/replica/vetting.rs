@@ -255,7 +255,7 @@ impl Replica {
         let answers = |voter| case.last_answer_of(voter).is_some_and(|at| now - at < YIELD_AFTER);
         let is_needed = !self.group.could_commit_with(now, answers);
         let is_shared = case.fellow_doubters.len() + 1 >= self.group.config().majority();
-        if is_shared && age >= self.patience_with(case) && !is_needed && !self.depends_on(env, sender) {
+        if is_shared && age >= self.patience_with(&env.net, case) && !is_needed && !self.depends_on(env, sender) {
             tracing::warn!(cell = %self.cell, peer = ?sender, "a majority refuses this peer's entries");
             self.vetting.case = None;
             self.stop_backing(env, sender);
@@ -271,10 +271,14 @@ impl Replica {
     }
 
     /// How long a majority's doubt must last before the sender is deposed.
-    fn patience_with(&self, case: &Case) -> Duration {
+    fn patience_with(&self, net: &crate::net::Net, case: &Case) -> Duration {
         let mut changes = case.message.iter().flat_map(|it| self.group.uncertified_changes(it));
-        let is_promotion = changes.any(|(index, _, it)| index == case.doubted[0].0 && matches!(it, Change::Promote(_)));
-        if is_promotion { LINEAGE_WITHIN } else { ASK_AGAIN }
+        match changes.find(|&(index, ..)| index == case.doubted[0].0) {
+            Some((.., Change::Promote(_))) => LINEAGE_WITHIN,
+            // A voter that is just back seconds its own loss. If it has missed the entry, the repeat waits for slow disks.
+            Some(_) => ASK_AGAIN + 2 * net.slowness(),
+            None => ASK_AGAIN,
+        }
     }
 
     /// For a doubt that no fellow has ended.
