@@ -30,6 +30,11 @@ pub(crate) struct AnswerDigest {
 }
 
 impl EventDigest {
+    /// Enough to tell two histories apart.
+    pub fn brief(self) -> [u8; 4] {
+        self.0.as_chunks().0[0]
+    }
+
     pub fn followed_by(self, Committed { version, tick, action, event }: &Committed) -> Self {
         Self(*Hash::of_both(&(self, version, tick, action), event).0.first_chunk().expect("32 bytes hold 16"))
     }

@@ -9,7 +9,7 @@ use crate::Rare;
 use crate::backup::Snapshot;
 use crate::cell::{Applied, Export, Fact, RequestKey, TransferNotice};
 use crate::env::Env;
-use crate::feed::EventBatch;
+use crate::feed::{EventBatch, Place};
 use crate::message::{Answer, FeedTalk, Message, WordTalk};
 use crate::sizes::CROWD;
 
@@ -20,6 +20,8 @@ impl Coordinator {
         self.committed_at = Some(desk.env.net.now);
         if !self.audience.is_empty() {
             let mut batch = EventBatch::new(self.epoch, before, desk.state.game.tick(), events);
+            batch.place =
+                (self.audience.len() >= CROWD).then(|| Place::of(desk.group.applied(), desk.state, desk.group));
             let is_drafted = self.drafts.has_gone_ahead(desk.group.applied(), desk.env.net.now);
             batch.load = self.capacity.load();
             self.capacity.published += wire::encoded_len(&batch);

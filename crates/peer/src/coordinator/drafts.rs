@@ -13,7 +13,7 @@ use super::sessions::reply_in;
 use super::trials::Trial;
 use super::{Coordinator, Desk};
 use crate::cell::{Fact, State};
-use crate::feed::{EventBatch, MAX_DRAFT_BYTES, SplitKey, seal};
+use crate::feed::{EventBatch, MAX_DRAFT_BYTES, Place, SplitKey, seal};
 use crate::message::{Appended, Draft, Drafted, FeedTalk, Load, Message, SealedBatch};
 use crate::net::Net;
 use crate::sizes::CROWD;
@@ -107,6 +107,7 @@ impl Coordinator {
             return None;
         }
         let mut batch = EventBatch::new(self.epoch, before, tick, applied.events);
+        batch.place = (self.audience.len() >= CROWD).then(|| Place::of(index, ahead, desk.group));
         batch.digest = self.audience.has_relays().then(|| EventBatch::digest_of(&ahead.game.cell().view()));
         let SealedBatch { batch, signature } = seal(&env.net, self.cell, &batch, batch.digest.is_some());
         if batch.len() > MAX_DRAFT_BYTES {

@@ -503,6 +503,11 @@ impl Feed {
         let Some(shown) = self.replicated.as_ref().filter(|_| self.is_next(&batch)).map(|it| it.events()) else {
             return;
         };
+        // What follows it then seems to follow a gap, and brings a fresh view. The player's request for that shows the fork.
+        let is_of_a_successor = self.replicated.as_ref().is_some_and(|it| it.epoch < batch.epoch);
+        if is_of_a_successor && self.parent.is_some() && batch.contradicts(self.agreement.end(shown)) {
+            return;
+        }
         let needs_no_words = self.believes_its_root(sealed.signature.is_some());
         let held = Held { batch, sealed, is_drafted };
         if needs_no_words {
@@ -542,6 +547,7 @@ impl Feed {
             _ if is_drafted => Care::TwiceIfLossy,
             _ => Care::Twice,
         };
+        self.committed = self.committed.max(batch.place.as_ref().map(|it| (batch.epoch, it.index)));
         replicated.take(batch, sealed);
         replicated.forget_old(!self.children.is_empty());
         if let Some(events) = words_on {

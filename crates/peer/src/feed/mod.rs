@@ -27,7 +27,7 @@ use self::cell_feed::{Feed, LEASE};
 pub(crate) use self::cell_feed::{seal, sign_pass};
 pub(crate) use self::drafts::{MAX_DRAFT_BYTES, WithReceipt};
 pub(crate) use self::locks::SplitKey;
-pub(crate) use self::replicated_view::{EventBatch, PARENT_TICKS, ReplicatedView};
+pub(crate) use self::replicated_view::{EventBatch, PARENT_TICKS, Place, ReplicatedView};
 use crate::cell::{Events, State};
 use crate::chunks::{Chunks, Reader};
 use crate::message::{CellRequest, Code, CodedWord, FeedTalk, Hint, JointWord, KeyTag, Message, RouteTalk, Said};

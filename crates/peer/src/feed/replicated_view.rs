@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use game::View;
+use group::{Group, Position};
 use protocol::Committed;
 use serde::{Deserialize, Serialize};
-use wire::{ActionId, Bytes, Epoch, Hash, Tick, Version};
+use wire::{ActionId, Bytes, Epoch, Hash, Index, Tick, Version};
 
-use crate::cell::{EventDigest, Events};
+use crate::cell::{EventDigest, Events, State};
 use crate::message::{Load, SealedBatch};
 
 /// Recent batches are kept for a child or a client that has missed some: this many at least, which is a long while
@@ -32,6 +33,26 @@ pub(crate) struct EventBatch {
     events: Vec<(Cause, Bytes)>,
     /// Of the view after the last event, in a signed batch. By it a watcher checks the view that a relay gave it.
     pub digest: Option<[u8; 16]>,
+    pub place: Option<Place>,
+}
+
+/// Where a crowd's batch stands in its cell's history. A crowd gets no session replies after an election, and its relays' word would
+/// not count, so this is all by which its players can tell one history from another.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Place {
+    /// Of its last entry.
+    pub index: Index,
+    events: [u8; 4],
+    /// Of a committed entry, in about one batch of ten.
+    position: Option<Box<Position>>,
+}
+
+impl Place {
+    /// `state` is the one after the entry at `index`.
+    pub fn of(index: Index, state: &State, group: &Group) -> Self {
+        let position = state.game.tick().0.is_multiple_of(Tick::PER_SECOND).then(|| Box::new(group.position()));
+        Self { index, events: state.events().digest.brief(), position }
+    }
 }
 
 /// Which action an event answers, and how many ticks before its batch's it happened. That is nearly always none, and
@@ -50,7 +71,7 @@ impl EventBatch {
             ago => Cause::Earlier(ago, it.action),
         };
         let events = events.into_iter().map(|it| (cause(&it), it.event)).collect();
-        Self { epoch, after, tick, load: Load::Light, events, digest: None }
+        Self { epoch, after, tick, load: Load::Light, events, digest: None, place: None }
     }
 
     pub fn version(&self) -> Version {
@@ -63,6 +84,12 @@ impl EventBatch {
             *digest = digest.followed_by(&committed);
             Some(Events { version: committed.version, digest: *digest })
         })
+    }
+
+    /// Whether it is known to follow on from other events than these.
+    pub fn contradicts(&self, before: Events) -> bool {
+        let end = || self.digests_after(before).last().unwrap_or(before);
+        self.place.as_ref().is_some_and(|place| place.events != end().digest.brief())
     }
 
     fn committed(&self) -> impl Iterator<Item = Committed> {
@@ -96,6 +123,8 @@ pub(crate) struct ReplicatedView {
     pub epoch: Epoch,
     /// As of the latest batch.
     pub load: Load,
+    /// The latest that a batch has named in its own epoch.
+    pub position: Option<Position>,
     /// The player has taken a session reply with it, which its coordinator sent only on a majority's word on the view.
     pub is_confirmed: bool,
     /// Oldest first, without a gap, and ending at `version`.
@@ -113,7 +142,17 @@ pub(crate) struct Recent {
 impl ReplicatedView {
     pub fn new(view: Box<dyn View>, version: Version, tick: Tick, epoch: Epoch) -> Self {
         let digest = EventDigest::default();
-        Self { view, version, digest, tick, epoch, load: Load::Light, is_confirmed: false, recent: VecDeque::new() }
+        Self {
+            view,
+            version,
+            digest,
+            tick,
+            epoch,
+            load: Load::Light,
+            position: None,
+            is_confirmed: false,
+            recent: VecDeque::new(),
+        }
     }
 
     pub fn events(&self) -> Events {
@@ -125,6 +164,8 @@ impl ReplicatedView {
         let after = if self.recent.is_empty() { batch.after } else { self.version };
         (self.tick, self.epoch) = (self.tick.max(batch.tick), self.epoch.max(batch.epoch));
         self.load = batch.load;
+        let named = batch.place.as_ref().and_then(|it| it.position.as_deref().copied());
+        self.position = named.filter(|it| it.epoch == batch.epoch).or(self.position);
         let events: Arc<[_]> = batch.committed().filter(|committed| committed.version > after).collect();
         for committed in events.iter() {
             if committed.version > self.version {

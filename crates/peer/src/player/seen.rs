@@ -8,7 +8,7 @@ use crate::message::SessionReply;
 
 #[derive(Default)]
 pub(super) struct Seen {
-    /// Where the latest session reply was. A coordinator looks for it in its log.
+    /// Where the latest session reply was, or a crowd's batch. A coordinator looks for it in its log.
     position: Option<(CellId, Position)>,
     /// The epoch of that position has committed at least so far.
     reached: Index,
@@ -68,12 +68,19 @@ impl Seen {
 
     pub fn on_session_reply(&mut self, cell: CellId, SessionReply { position, hint, .. }: &SessionReply) {
         self.checked = Some((cell, self.checked_in(cell).map_or(hint.epoch, |it| it.max(hint.epoch))));
-        if position.epoch == hint.epoch && self.position(cell).is_none_or(|earlier| earlier.index < position.index) {
+        if position.epoch == hint.epoch {
+            self.advance(cell, *position);
+        }
+    }
+
+    /// The history that the player has been shown goes on to `position`, which was committed in its own epoch.
+    pub fn advance(&mut self, cell: CellId, position: Position) {
+        if self.position(cell).is_none_or(|earlier| earlier.index < position.index) {
             let is_same_epoch = self.position(cell).is_some_and(|earlier| earlier.epoch == position.epoch);
-            // Events may have overtaken the reply.
+            // Events may have overtaken it.
             self.reached = if is_same_epoch { self.reached.max(position.index) } else { position.index };
             self.has_news |= !is_same_epoch;
-            self.position = Some((cell, *position));
+            self.position = Some((cell, position));
         }
     }
 

@@ -20,7 +20,7 @@ use protocol::Committed;
 use wire::{Contact, Epoch, PlayerId, Set, Time, Version};
 
 use crate::cell::State;
-use crate::feed::{EventBatch, PARENT_TICKS};
+use crate::feed::{EventBatch, PARENT_TICKS, Place};
 use crate::net::{Net, Peers};
 use crate::sizes::{CROWD, LARGE_CROWD};
 
@@ -100,7 +100,9 @@ impl Standby {
             return;
         }
         while self.recent.pop_front_if(|oldest| oldest.tick.0 + PARENT_TICKS < tick.0).is_some() {}
-        self.recent.push_back(EventBatch::new(Epoch::default(), before, tick, events));
+        let mut batch = EventBatch::new(Epoch::default(), before, tick, events);
+        batch.place = Some(Place::of(group.applied(), state, group));
+        self.recent.push_back(batch);
 
         let peers = Peers { net, crowd };
         self.vigil = Some((group.epoch(), net.now + BURIED + 4 * group.lateness(&peers) + 2 * net.slowness()));
