@@ -14,6 +14,19 @@
 
 **Cost.** About four bytes in a batch with events, and three in a session request. After an election, events wait for a session reply. A player who is shown events writes its position every few seconds. A pair that differs stops.
 
+## In a crowd
+
+A crowd gets no session replies after an election, so its events cannot wait for one, and what its players knew of the log was from before their last election.
+
+| option | |
+| --- | --- |
+| Reply to everybody after an election | About 150 KB at 900 players, just when the uplink is needed. |
+| The log's position in every batch | 20 bytes each. |
+| **The index and four bytes of the events' digest in every batch, and the position in one of ten** | About ten bytes. Other cells' batches grow by one. |
+
+A watcher takes a new coordinator's first batch only if the digest follows from its own events. Its session request then has a position of the last epoch that it saw.
+The test is `two_histories::a_player_in_a_crowd_…`.
+
 **Left.**
-- In a crowd events are not held, since a crowd gets no session replies after an election. A relay's word for the index is not taken, and a coordinator of protocol 22 sends none.
+- A player who saw less than a second of an epoch may have no position in it. It is still shown no event of another history, but may be given a fresh view of it.
 - Three or more with no majority for one state go on, since the verdict is the coordinator's bare word. It would have to carry the signatures.

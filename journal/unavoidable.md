@@ -98,6 +98,16 @@ The two lineages are alike, and only the cell knows. So until it answers, the ke
 
 `expulsions::so_does_that_of_an_open_one` shows the new key. `a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_who_seems_the_only_one` shows the other past.
 
+## A post that is under way at a login
+
+A letter goes into its reader's mailbox, and a login into the log of the writer's avatar. Those are two cells. The mailbox's cell gets the last message that it needs in order to show the letter.
+
+- In one past, the writer has not logged in since that was sent. The letter must be shown, or no letter ever could be.
+- In the other, the message was slow, and the writer has logged in elsewhere meanwhile.
+
+To ask again only makes another message the last. So the login would have to wait until the mailbox's cell has closed the post, or each reading of the mailbox for the writer's cell. Either may be frozen, and promise 4 lets no cell wait for another.
+A lease would end the wait only by trusting two cells' clocks. So the post lands as if it had come just before the login, and never after later mail. No second reader has checked this yet.
+
 ## A page that only an absent voter has
 
 Six voters thaw a cell, and a page is damaged at all six. No log of theirs can make it again. The only whole copy is on a disk that is off, and nobody can read that.
