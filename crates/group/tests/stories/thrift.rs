@@ -102,3 +102,28 @@ fn a_repair_that_waits_for_the_uplink_is_not_queued_again() {
     assert!(repairs(0) > 1);
     assert_eq!(repairs(3), 1);
 }
+
+/// It is sent only two messages at a time while it is far behind, and its batch must not inherit that.
+#[test]
+fn a_follower_that_catches_up_into_a_batch_never_lacks_more_than_one_batch() {
+    for meanwhile in 1..6 {
+        let mut crew = Crew::of("ABCDEFGHI");
+        crew.save("A", "first");
+        crew.hold(|letter| letter.to == 'I');
+        (0..80).for_each(|n| crew.save("A", &format!("missed {n}")));
+        crew.release();
+        crew.hold(|letter| letter.from == 'I' && letter.is("Appended"));
+        crew.until("it has caught up", |crew| has_all(crew, 'I'));
+        for n in 0..meanwhile {
+            crew.save("A", &format!("meanwhile {n}"));
+            crew.run_for(A_MOMENT);
+        }
+        crew.release().into_iter().for_each(|letter| crew.deliver(letter));
+        for n in 0..20 {
+            crew.save("A", &format!("last {n}"));
+            crew.run_for(A_MOMENT);
+            let lacks = crew.group('A').last_index().0 - crew.group('I').last_index().0;
+            assert!(lacks <= 8, "it lacks {lacks}, with {meanwhile} meanwhile and {n} after");
+        }
+    }
+}
