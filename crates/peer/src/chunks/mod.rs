@@ -25,6 +25,7 @@ const MAX_READS: usize = 64;
 /// Spare chunks are kept at least this long, for those who are copying a checkpoint that has just been replaced.
 const SPARE_AT_LEAST: Duration = Duration::from_secs(30);
 const SPARE_AT_MOST: Duration = Duration::from_secs(3600);
+/// Beyond the most that the peer has needed. One that returns to a night of hundreds of cells keeps them all, in the room that they had.
 const MAX_SPARE_BYTES: u64 = 128 << 20;
 
 #[derive(Default)]
@@ -36,6 +37,8 @@ pub(crate) struct Chunks {
     found_spare: usize,
     /// The room that they take on disk.
     spare_bytes: u64,
+    /// The most that the pinned ones have taken in this run.
+    most_needed: u64,
     /// The contents of those that are [`Presence::Held`].
     held: Map<Hash, Blob>,
     stored_bytes: u64,
@@ -152,6 +155,21 @@ impl Chunks {
             self.set_aside(now, hash);
         }
         self.found_spare = self.spare.len();
+        self.most_needed = self.needed_bytes();
+    }
+
+    fn needed_bytes(&self) -> u64 {
+        self.stored_bytes.saturating_sub(self.spare_bytes)
+    }
+
+    /// Whether a good part of what it has is spare, as after an absence. It could then fill many seats without copying.
+    pub fn has_much_to_spare(&self) -> bool {
+        self.spare_bytes > self.needed_bytes() / 4
+    }
+
+    /// Whether nearly all of these are here already.
+    pub fn has_most(&self, chunks: &[ChunkRef]) -> bool {
+        !chunks.is_empty() && chunks.iter().filter(|chunk| !self.has(chunk.hash)).count() <= chunks.len() / 8
     }
 
     pub fn has(&self, hash: Hash) -> bool {
@@ -251,7 +269,8 @@ impl Chunks {
     /// Erases spare chunks that are too old, too many, or more than there is `room` for. One that was unpinned since
     /// `durable_before` stays, since the disk may still name it.
     pub fn collect(&mut self, net: &mut Net, room: Option<u64>, durable_before: Time) {
-        let most = room.map_or(MAX_SPARE_BYTES, |room| room.min(MAX_SPARE_BYTES));
+        self.most_needed = self.most_needed.max(self.needed_bytes());
+        let most = (MAX_SPARE_BYTES + self.most_needed - self.needed_bytes()).min(room.unwrap_or(u64::MAX));
         while let Some(&(since, hash)) = self.spare.front() {
             let kept_for = if self.spare_bytes > most { SPARE_AT_LEAST } else { SPARE_AT_MOST };
             if net.now - since < kept_for || self.found_spare == 0 && since >= durable_before {

@@ -41,6 +41,26 @@ fn cells_that_are_short_of_several_voters_are_repaired_ahead_of_the_backlog() {
 }
 
 #[test]
+fn a_peer_that_returns_in_a_backlog_takes_its_seats_back_without_copying_them() {
+    let world = "peers.online = 20\nworld.cells_per_peer = 25\nworld.cell_kb = 2000\npeers.uplink_mbit = [[1, 1.5]]";
+    let mut sim = Sim::story(world);
+    let cells = Vec::from_iter((0..sim.population().world().cells).map(CellId));
+    let returner = PeerNo(1);
+    let seats = |sim: &Sim| cells.iter().filter(|cell| sim.voters(**cell).contains(&returner)).count();
+    sim.run_for(secs(25));
+    let had = seats(&sim);
+    for peer in [1, 2, 3].map(PeerNo) {
+        sim.crash(peer, DiskFate::Kept);
+    }
+    sim.within(60, "it has lost its seats", |sim| seats(sim) == 0);
+    sim.run_for(secs(10));
+    sim.restart(returner);
+    // Its cells are 450 MB, which all the lines together would carry in over three minutes.
+    sim.within(90, "it has two thirds of them again", |sim| seats(sim) > had * 2 / 3);
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn a_newcomer_with_a_slow_disk_leaves_to_others_what_it_could_not_write_soon() {
     let mut sim = Sim::story("peers.online = 20\nworld.cells_per_peer = 2\nworld.cell_kb = 2000");
     let cells = Vec::from_iter((0..sim.population().world().cells).map(CellId));

@@ -36,8 +36,15 @@ impl Host {
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling))
             }
-            SeatTalk::PollCandidate { ahead, .. } | SeatTalk::Invite { ahead, .. }
-                if willing && !self.seats.has_room_for(env, cell, ahead) =>
+            SeatTalk::PollCandidate { ahead, sample }
+                if willing && !self.seats.has_room_for(env, cell, ahead, sample.is_some_and(|it| env.chunks.has(it))) =>
+            {
+                // The asker's other groups must then ask all the same, since we may have their chunks.
+                let ahead = if env.chunks.has_much_to_spare() { usize::MAX } else { ahead };
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
+            }
+            SeatTalk::Invite { ahead, ref chunks, .. }
+                if willing && !self.seats.has_room_for(env, cell, ahead, env.chunks.has_most(chunks)) =>
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
             }

@@ -90,15 +90,15 @@ impl Seats {
         self.invited.keys().copied()
     }
 
-    pub fn has_room_for(&self, env: &Env, cell: CellId, ahead: usize) -> bool {
+    /// A cell whose chunks it `holds` from an earlier seat waits behind no copy.
+    pub fn has_room_for(&self, env: &Env, cell: CellId, ahead: usize, holds: bool) -> bool {
         let shortage = (ENDANGERED + 1).saturating_sub(ahead.max(SHED_FLOOR - 1));
         let unwritten = env.chunks.unwritten(|cell| self.invited.contains_key(&cell));
         let sync = env.disk.sync_time(env.net.now);
         let per_chunk = if sync > SLOW_SYNC { 2 * sync } else { sync };
-        let room = env.chunks.copies() < MAX_COPYING * (1 + shortage)
-            && per_chunk * (unwritten as u32) < MAX_WRITING * (1 + shortage as u32)
-            && self.invited.len() < MAX_INVITED;
-        room || self.invited.contains_key(&cell)
+        let can_copy = env.chunks.copies() < MAX_COPYING * (1 + shortage)
+            && per_chunk * (unwritten as u32) < MAX_WRITING * (1 + shortage as u32);
+        (can_copy || holds) && self.invited.len() < MAX_INVITED || self.invited.contains_key(&cell)
     }
 
     /// Whether an offer names few enough chunks, and few enough strangers as their holders.
