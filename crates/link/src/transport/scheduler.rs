@@ -29,6 +29,8 @@ const VIEW_TRICKLE: u32 = 2;
 const LEFT_BY_RELIEF: u32 = 4;
 /// But it leaves half while the entries that wait would take longer than this. The members would else give up on their coordinator.
 const ENTRIES_BESIDE_RELIEF: Duration = Duration::from_millis(150);
+/// Copies for a cell in danger may go so many percent faster than others, which takes them from 70% of the line to 84%.
+const RESCUE_PERCENT: u32 = 20;
 /// Copies make way for a burst of other traffic for no longer than this.
 const LONGEST_DEBT: Duration = Duration::from_secs(1);
 
@@ -179,7 +181,8 @@ impl<T> Scheduler<T> {
         self.lanes[self.serving as usize].taken += bytes;
         self.router.pour(now, time_to_send(bytes, self.pace.kbit), Duration::MAX);
         if self.pace.copying_kbit > 0 {
-            self.budget.pour(now, time_to_send(bytes, self.pace.copying_kbit), LONGEST_DEBT);
+            let more = if self.serving == Class::Rescue { self.pace.copying_kbit * RESCUE_PERCENT / 100 } else { 0 };
+            self.budget.pour(now, time_to_send(bytes, self.pace.copying_kbit + more), LONGEST_DEBT);
         }
     }
 
