@@ -21,7 +21,7 @@ use crate::net::{Net, Peers, Quest};
 use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread, WIDER_NEIGHBOURHOOD};
 use crate::sizes::{AWAITED, ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
 
-/// The candidates have just answered a lookup, so their connections are open.
+/// For candidates whose connections are open.
 const CANDIDATE_POLL: Duration = Duration::from_millis(400);
 /// After a search that found nobody. It doubles, up to the limit.
 const SEARCH_AGAIN: Duration = Duration::from_millis(500);
@@ -294,7 +294,9 @@ impl Recruiter {
         for candidate in &candidates {
             net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::PollCandidate { sample, ahead }));
         }
-        self.search = Search::Polling { until: net.now + CANDIDATE_POLL, unanswered: candidates, willing: Vec::new() };
+        let must_dial = net.is_large_world() && candidates.iter().any(|it| net.round_trips_to(&it.peer) > 1);
+        let until = net.now + CANDIDATE_POLL + net.overlay.patience() * u32::from(must_dial);
+        self.search = Search::Polling { until, unanswered: candidates, willing: Vec::new() };
     }
 
     fn weigh(&self, net: &Net, group: &Group, candidates: &mut [Candidate<Contact>]) {
@@ -446,6 +448,11 @@ impl Recruiter {
                     self.poll_candidates(net, group, &net.overlay.closest(key, overlay::CLOSEST));
                     return net.now + CANDIDATE_POLL;
                 }
+                // One death empties some 45 seats among the same few peers, and each lookup would ask them all again.
+                if let Some(closest) = self.known_neighbourhood(net, group).filter(|_| has_outsider) {
+                    self.poll_candidates(net, group, &closest);
+                    return self.search(net, group);
+                }
                 if has_outsider {
                     self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
                     return Time::NEVER;
@@ -480,6 +487,18 @@ impl Recruiter {
             if std::mem::take(&mut self.is_outdated) && net.is_small_world() { net.now } else { net.now + pause };
         (self.search, self.fruitless) = (Search::NotBefore(again), self.fruitless + 1);
         again
+    }
+
+    /// What a lookup would find, if this peer is so near the key that its table has them all. That serves only for a first try.
+    fn known_neighbourhood(&self, net: &Net, group: &Group) -> Option<Vec<Contact>> {
+        let key = net.key(self.cell);
+        if self.fruitless > 0 || !net.is_large_world() || !net.overlay.is_among_closest(key, NEIGHBOURHOOD) {
+            return None;
+        }
+        let mut closest = net.overlay.closest(key, WIDER_NEIGHBOURHOOD);
+        closest.retain(|it| net.standing(it.id) != Standing::Down);
+        closest.truncate(overlay::CLOSEST);
+        (closest.len() == overlay::CLOSEST && !self.has_drifted(net, group, &closest)).then_some(closest)
     }
 
     /// Whether this peer is new to the group, and the world's rule lets it in beside the members and recruits.
