@@ -19,7 +19,7 @@ impl Net {
         if let Some(focus) = Focus::on(askers.iter().map(|it| (self.site(it.id), 1))) {
             let sites: Vec<_> = candidates.iter().map(|it| self.site(it.peer.id)).collect();
             let aim = Aim::at_rest(focus, self.overlay.population() as usize);
-            candidates.iter_mut().zip(&sites).for_each(|(candidate, site)| aim.weigh(candidate, site));
+            candidates.iter_mut().zip(&sites).for_each(|(candidate, site)| aim.weigh_founder(candidate, site));
         }
         Spread::of(&self.world, cell).choose(candidates, overlay::CLOSEST)
     }

@@ -1,6 +1,6 @@
 //! Which candidates for a seat are near a cell's players, and when a group is worth moving to them.
 
-use super::nearness::{Focus, Site, is_overseas};
+use super::nearness::{Focus, OCEAN_MS, Site, is_overseas};
 use super::{BEYOND, Candidate, Spread};
 use crate::sizes::{GROUP_SIZE, LARGE_WORLD, NEIGHBOURHOOD};
 
@@ -53,6 +53,18 @@ impl Aim {
     pub fn weigh<T>(&self, candidate: &mut Candidate<T>, site: &Site) {
         let outer = if self.is_coarse { BEYOND } else { OUTER_MS * self.seats_a_ms() };
         candidate.handicap = self.handicap(site) + outer * u32::from(candidate.rank >= NEIGHBOURHOOD);
+    }
+
+    /// A birth knows no loads. In a launch the few old peers are in every routing table, and only they have a location yet, so
+    /// they would found every cell in their reach. So a newcomer counts as less than an ocean away, and only an ocean is worth
+    /// a founder from outside the neighbourhood.
+    pub fn weigh_founder<T>(&self, candidate: &mut Candidate<T>, site: &Site) {
+        if self.is_coarse {
+            return self.weigh(candidate, site);
+        }
+        let ocean = OCEAN_MS * self.seats_a_ms();
+        let place = if site.vitals.location.is_some() { self.handicap(site) } else { ocean };
+        candidate.handicap = place + ocean * u32::from(candidate.rank >= NEIGHBOURHOOD);
     }
 
     /// What it counts against a recruit, in seats of load, that its copy would take so many seconds.
@@ -136,6 +148,19 @@ mod tests {
             let group = chosen(Spread::default(), &for_an_asian(online, &sites()), &sites());
             assert_eq!(by_continent(&group)[ASIA], 7, "{online}");
         }
+    }
+
+    #[test]
+    fn a_birth_takes_newcomers_near_the_key_before_old_peers_farther_out_and_those_before_peers_overseas() {
+        let founders = |near: fn(u8) -> Site| {
+            let sites = Vec::from_iter((0..16).map(near).chain((16..32).map(|n| Site { id: site(n).id, ..site(2) })));
+            let aim = Aim::at_rest(Focus::on([(site(ASIA as u8), 1)].into_iter()).unwrap(), 2000);
+            let mut candidates = candidates(&sites);
+            candidates.iter_mut().zip(&sites).for_each(|(candidate, site)| aim.weigh_founder(candidate, site));
+            Spread::default().choose(candidates, MAJORITY).iter().filter(|it| it.id.0[0] >= 16).count()
+        };
+        assert_eq!(founders(|n| Site { vitals: Vitals::default(), ..site(n) }), 0);
+        assert_eq!(founders(|n| Site { id: site(n).id, ..site(0) }), MAJORITY);
     }
 
     #[test]
