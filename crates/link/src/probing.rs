@@ -29,6 +29,9 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const SOON: Duration = Duration::from_millis(200);
 const GAP_A_PACKET: Duration = Duration::from_millis(1200);
 const LONGEST_GAP: Duration = Duration::from_secs(60);
+/// On an idle peer, where the probes would be nine tenths of all that it sends. One that sends more than this is not idle.
+const IDLE_GAP: Duration = Duration::from_secs(3600);
+const IDLE_KBIT: u32 = 20;
 /// A reading is not doubted for this long.
 const FRESH: Duration = Duration::from_secs(3);
 /// Loss and jitter keep readings from agreeing, and make it seem that another probe is needed. So each burst is paid for, at
@@ -57,6 +60,7 @@ pub struct Probing {
     lacks_credit: bool,
     /// When some of it may next be written off.
     write_off_at: Time,
+    is_idle: bool,
 }
 
 struct Burst {
@@ -85,6 +89,7 @@ impl Probing {
             debt: (0, Time(0), SOON),
             lacks_credit: false,
             write_off_at: Time(0),
+            is_idle: false,
         }
     }
 
@@ -140,6 +145,24 @@ impl Links {
         }
     }
 
+    /// While nobody plays at this peer or in its cells, the uplink is measured only once an hour, or for a reason.
+    pub fn set_idle(&mut self, now: Time, is_idle: bool) {
+        let probing = &mut self.probing;
+        let was_idle = std::mem::replace(&mut probing.is_idle, is_idle);
+        if was_idle && !is_idle && probing.burst.is_none() && now - probing.concluded_at > LONGEST_GAP {
+            self.probe_soon(now);
+        }
+    }
+
+    fn can_skip_a_probe(&self, now: Time) -> bool {
+        self.probing.is_idle
+            && self.probing.aim_kbit.is_none()
+            && now - self.probing.concluded_at < IDLE_GAP
+            && self.uplink.known_kbit() > 0
+            && self.uplink.is_clear(now)
+            && self.transport.meter.prompt_kbit(now) < IDLE_KBIT
+    }
+
     pub fn is_uplink_in_doubt(&self, now: Time) -> bool {
         self.uplink.is_in_doubt(now)
     }
@@ -175,6 +198,9 @@ impl Links {
         }
         if now < self.probing.not_before {
             return self.probing.wake = self.probing.not_before;
+        }
+        if self.can_skip_a_probe(now) {
+            return self.probing.wake = now + LONGEST_GAP / 4;
         }
         let rank = |link: &Link| (!link.is_partner(), link.is_strained());
         let fit = self.table.iter().filter(|(_, link)| link.is_at_hand(now));

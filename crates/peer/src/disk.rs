@@ -321,6 +321,11 @@ impl Disk {
         self.edits.is_empty() && self.unfinished.is_empty()
     }
 
+    /// When the last write was begun.
+    pub fn last_used(&self) -> Time {
+        self.unfinished.back().map_or(self.durable_before, |write| write.began)
+    }
+
     /// All edits that were made before this time are durable.
     pub fn durable_before(&self, now: Time) -> Time {
         if self.is_idle() { now } else { self.durable_before }

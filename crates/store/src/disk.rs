@@ -24,6 +24,8 @@ use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, DAMAGED_LOG_FILE, Folder, LO
 const RETRY: Duration = Duration::from_millis(200);
 /// Between readings of the whole log, which take a few milliseconds. Damage that is found before the peer ends costs nothing.
 const SCRUB: Duration = Duration::from_secs(5);
+/// The same, while the file system says that the file has not changed.
+const SCRUB_UNCHANGED: Duration = Duration::from_secs(600);
 /// How often the copies of the world are trimmed, while the replicas want their room.
 const GIVE_WAY: Duration = Duration::from_secs(5);
 
@@ -186,11 +188,16 @@ impl Disk {
 }
 
 fn keep_log(committer: &Committer, nudged: &Receiver<()>, done: impl Fn(Input)) {
-    let mut scrubbed = Instant::now();
+    let (mut scrubbed, mut read_at) = (Instant::now(), Instant::now());
     let scrub = |log: &mut Log| log.scrub().unwrap_or_else(|error| tracing::error!(%error, "cannot mend the log"));
     loop {
         if scrubbed.elapsed() >= SCRUB {
-            lock(&committer.0.files).iter_mut().for_each(|(log, _)| scrub(log));
+            if let Some((log, _)) = lock(&committer.0.files).as_mut()
+                && (read_at.elapsed() >= SCRUB_UNCHANGED || !log.is_as_last_scrubbed())
+            {
+                scrub(log);
+                read_at = Instant::now();
+            }
             scrubbed = Instant::now();
         }
         let nudge = nudged.recv_timeout(SCRUB.saturating_sub(scrubbed.elapsed()));

@@ -33,8 +33,13 @@ const BYTES_A_SECOND: u32 = 25_000;
 const ASK_FOR_CLOCKS: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
+/// Where nothing is written, a round can only find a damaged copy. It is then put off by half a `ROUND` for so many cells.
+const CELLS_AN_IDLE_ROUND: usize = 8;
+
 enum Size {
     Small,
+    /// The peer has so many cells in its own log, and they are all that there are.
+    SmallAndHosted(usize),
     /// For now.
     Crowded,
     /// For good, since no avatar or cell is ever deleted.
@@ -91,14 +96,28 @@ impl Keeping {
         }
         sleep(ROUND / 2).await;
         loop {
-            let began = Instant::now();
+            let (began, log) = (Instant::now(), self.state_of_the_log());
             match self.round().await {
                 Ok(Size::Large) => return,
                 Ok(Size::Crowded) => self.wait_for_fewer().await,
+                Ok(Size::SmallAndHosted(cells)) => self.wait_for_a_write(log, cells / CELLS_AN_IDLE_ROUND).await,
                 Ok(Size::Small) => {}
                 Err(error) => tracing::debug!(%error, "the copies of the world are behind"),
             }
             sleep(ROUND.saturating_sub(began.elapsed()).max(ROUND / 2)).await;
+        }
+    }
+
+    fn state_of_the_log(&self) -> Option<[u64; 3]> {
+        os::fingerprint(&self.folder.path().join(store::LOG_FILE)).ok()
+    }
+
+    async fn wait_for_a_write(&self, before: Option<[u64; 3]>, rounds: usize) {
+        for _ in 0..rounds {
+            if before.is_none() || self.state_of_the_log() != before {
+                return;
+            }
+            sleep(ROUND / 2).await;
         }
     }
 
@@ -163,7 +182,10 @@ impl Keeping {
             }
         }
         let clocks = self.keep_clocks(client, &BTreeSet::from_iter(gathering.newest.keys().copied()) - &hosted).await;
-        self.keep(client, &kept, &gathering.newest).await.and(clocks).map(|()| Size::Small)
+        let is_whole = self.keep(client, &kept, &gathering.newest).await?;
+        clocks?;
+        let hosts_all = is_whole && !lacks_any && gathering.newest.keys().all(|cell| hosted.contains(cell));
+        Ok(if hosts_all { Size::SmallAndHosted(hosted.len()) } else { Size::Small })
     }
 
     /// Asks friends for the time in each of these cells, until it is known. It then runs on by the date.
@@ -201,12 +223,13 @@ impl Keeping {
         Ok(())
     }
 
+    /// Returns whether the folder had every chunk.
     async fn keep(
         &self,
         client: &Client,
         kept: &BTreeMap<CellId, Snapshot>,
         newest: &BTreeMap<CellId, Snapshot>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let mut has_written = kept != newest;
         // All snapshots first and together. What players own is in them.
         for snapshot in newest.values().filter(|it| kept.get(&it.cell) != Some(it)) {
@@ -221,6 +244,7 @@ impl Keeping {
                 elsewhere.push((cell, chunk));
             }
         }
+        let is_whole = elsewhere.is_empty();
         let fetching = async {
             for (cell, chunk) in from_anywhere(elsewhere) {
                 self.copies.keep_chunk(chunk.hash, &client.read(cell, chunk.hash).await?)?;
@@ -232,6 +256,6 @@ impl Keeping {
         if has_written {
             self.copies.sync()?;
         }
-        fetched
+        fetched.map(|()| is_whole)
     }
 }

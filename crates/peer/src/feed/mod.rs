@@ -100,9 +100,9 @@ impl Feeds {
         self.feeds.values_mut().for_each(|feed| feed.on_restart(peer));
     }
 
-    /// The player has moved on to `cell`.
-    pub fn follow(&mut self, net: &mut Net, cell: CellId) {
-        let left = self.followed.replace(cell).filter(|&left| left != cell);
+    /// The player has moved on to `cell`, or has left play.
+    pub fn follow(&mut self, net: &mut Net, cell: Option<CellId>) {
+        let left = std::mem::replace(&mut self.followed, cell).filter(|&left| Some(left) != cell);
         if let Some(left) = left {
             self.feeds.entry(left).and_modify(|feed| feed.is_followed = false);
             self.hold_beyond(net, left, None);

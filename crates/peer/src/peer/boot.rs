@@ -188,6 +188,7 @@ impl Peer {
             status_askers: Vec::new(),
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
+            saved: Default::default(),
             saved_addresses: 0,
             was_hidden,
             is_visitor: false,

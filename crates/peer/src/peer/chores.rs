@@ -1,7 +1,9 @@
 //! The peer's periodic work, and the records that it saves now and then.
 
+use std::time::Duration;
+
 use link::Condition;
-use wire::{Reach, encode};
+use wire::{Hash, Reach, encode};
 
 use super::{CHORES, Course, Peer};
 use crate::cell::Clocks;
@@ -18,12 +20,26 @@ pub(super) const ROUNDS_A_SAVE: u32 = 120;
 pub(super) const FEW_CONTACTS: usize = 40;
 /// Branches' shares of the world change slowly, but a peer that has just started is still learning them.
 const ROUNDS_A_WEIGHING: u32 = 10;
+/// An idle disk is woken for the clocks only once a day. They run on by the date, but for no more than a month.
+const ROUNDS_AN_IDLE_SAVE: u32 = 24 * 3600;
+/// With no player here, and no write for this long, nothing depends on how fast the uplink is.
+const IDLE_AFTER: Duration = Duration::from_secs(30);
+
+/// The last saving of the contacts and clocks.
+#[derive(Default)]
+pub(super) struct Saved {
+    round: u32,
+    contacts: Option<Hash>,
+    /// Another is due, and waits until the disk has something else to write.
+    is_put_off: bool,
+}
 
 impl Peer {
     pub(super) fn do_chores(&mut self) {
         self.env.alter(|lie, env| lie.tends(env));
         self.show_left_behind();
         self.tend_bans();
+        self.player.rest_if_unneeded(&mut self.env);
         self.overviews.forget_old_sums(self.env.net.now);
         let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;
         self.allowances.forget_the_paid(net.now);
@@ -45,6 +61,7 @@ impl Peer {
             net.note(note);
         }
         net.links.set_sync(disk.sync_time(net.now));
+        net.links.set_idle(net.now, !self.player.is_wanted() && net.now - disk.last_used() >= IDLE_AFTER);
         self.rendezvous_peers.tend(net);
         self.gate.expire(net.now);
         self.gossip.tend(net, disk);
@@ -72,7 +89,11 @@ impl Peer {
         }
         self.habit.count_round();
         let contacts = net.overlay.len() + net.overlay.crowded_out().len();
-        if self.rounds.is_multiple_of(ROUNDS_A_SAVE)
+        let is_due = self.rounds.is_multiple_of(ROUNDS_A_SAVE);
+        self.saved.is_put_off |= is_due;
+        if self.saved.is_put_off && (self.player.is_wanted() || net.now - disk.last_used() <= CHORES)
+            || is_due && self.saved.contacts != Some(digest_of_contacts(net))
+            || self.rounds - self.saved.round >= ROUNDS_AN_IDLE_SAVE
             || contacts > self.saved_contacts && self.saved_contacts < FEW_CONTACTS
             || net.overlay.address_book().len() > 2 * self.saved_addresses
         {
@@ -121,10 +142,18 @@ impl Peer {
         self.save_clocks();
         let Env { net, disk, .. } = &mut self.env;
         self.saved_contacts = net.overlay.len() + net.overlay.crowded_out().len();
+        self.saved = Saved { round: self.rounds, contacts: Some(digest_of_contacts(net)), is_put_off: false };
         self.saved_addresses = net.overlay.address_book().len();
         disk.put_casually(Record::Contacts, encode(&net.acquaintances()));
         disk.put_casually(Record::Habit, encode(&self.habit));
         disk.put_casually(Record::AddressBook, encode(net.overlay.address_book()));
         disk.hurry();
     }
+}
+
+/// It ignores their order, which changes whenever one of them is heard.
+fn digest_of_contacts(net: &Net) -> Hash {
+    let mut contacts = net.acquaintances();
+    contacts.sort_by_key(|contact| contact.id);
+    Hash::of(&encode(&contacts))
 }

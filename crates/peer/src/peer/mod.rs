@@ -99,6 +99,7 @@ pub struct Peer {
     rounds: u32,
     saved_contacts: usize,
     saved_addresses: usize,
+    saved: chores::Saved,
     /// As the disk has it.
     was_hidden: bool,
     /// See [`Self::only_visit`].
@@ -188,10 +189,13 @@ impl Peer {
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
-            Input::ClientCame(client) => self.greet(client),
+            Input::ClientCame(client) => {
+ self.player.on_client(client);
+ self.greet(client);
+ }
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => {
-                self.player.forget(client);
+                self.player.forget(now, client);
                 self.inquiries.forget(client);
             }
             Input::Listening(addr) => {

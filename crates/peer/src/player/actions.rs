@@ -201,6 +201,10 @@ impl Actions {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub fn is_crossing(&self) -> bool {
         self.open.values().any(|open| open.way.is_some())
     }

@@ -202,7 +202,7 @@ impl Player {
         self.interrupt(env.net.now, self.cell().is_some_and(|cell| cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });
         self.session_reply.take_if(|(_, reply, _)| reply.crossings < lead.crossings);
-        env.feeds.follow(&mut env.net, lead.cell);
+        env.feeds.follow(&mut env.net, Some(lead.cell));
         self.request_session_at(request_at);
     }
 }

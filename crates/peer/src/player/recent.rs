@@ -54,6 +54,9 @@ impl Player {
 
     pub fn add_figures(&self, now: Time, figures: &mut Figures) {
         let Recent { endings, wanted_at: Some(wanted_at), joined_at } = &self.actions.recent else { return };
+        if !self.is_wanted {
+            return;
+        }
         let is_stalled = !self.is_in_play() && now - self.able_at.max(*wanted_at) >= OVERDUE;
         (figures.stalled, figures.playing) = (is_stalled.into(), (joined_at.is_some() && !is_stalled).into());
         figures.areas.extend(self.cell().map(|cell| (cell, 1)));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use protocol::{Admission, Scene};
 use wire::{CellId, Index, Time, encode};
 
+use super::rest::Stage;
 use super::visit::{Visit, has_attachment};
 use super::{LastSeen, Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::{Consent, Whereabouts};
@@ -34,7 +35,7 @@ impl Player {
     /// Sends a new session request, so that the reply is later than anything saved so far.
     pub(super) fn ask(&mut self, now: Time) -> u32 {
         if !self.is_wanted {
-            self.able_at = now;
+            (self.able_at, self.rest.needed_at) = (now, now);
         }
         (self.is_wanted, self.asked, self.asked_at) = (true, self.asked + 1, now);
         // The count leads to the avatar's home, so an impatient client must not keep it from rising.
@@ -154,7 +155,8 @@ impl Player {
         }
         if matches!(self.place, Place::Seeking { .. }) && self.lead.is_some() && self.viewers.would_settle(now) {
             ask_voters(env, cell, RouteTalk::Peek);
-            if let Some(LastSeen { crossings, scene }) = self.last_seen.as_deref().filter(|_| !self.logged_in) {
+            let was_away = !self.logged_in || self.rest.stage == Stage::Returning;
+            if let Some(LastSeen { crossings, scene }) = self.last_seen.as_deref().filter(|_| was_away) {
                 self.on_stale_read(*crossings, Scene { coordinator: None, ..scene.clone() });
             }
         }

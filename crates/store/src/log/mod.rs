@@ -77,6 +77,8 @@ pub struct Log {
     /// been written again.
     needs_rewrite: bool,
     was_sealed: bool,
+    /// The file's [fingerprint](os::fingerprint) before it was last read, and found whole.
+    scrubbed: Option<[u64; 3]>,
 }
 
 /// One log file, open for writing.
@@ -160,6 +162,7 @@ impl Log {
             has_waste: true,
             needs_rewrite,
             was_sealed: unsealed.is_none(),
+            scrubbed: None,
         };
         if let Some(last) = unsealed.filter(|&last| last > START) {
             log.write_again(last).at(&path)?;
@@ -219,14 +222,21 @@ impl Log {
         }
         self.place.check()?;
         self.settle_name()?;
-        let file = files::if_found(File::open(self.folder.join(LOG_FILE)))?;
+        let path = self.folder.join(LOG_FILE);
+        let (fingerprint, file) = (os::fingerprint(&path).ok(), files::if_found(File::open(&path))?);
         if file.is_some_and(|file| self.segment.is_whole_in(&file).unwrap_or(false)) {
+            self.scrubbed = fingerprint;
             return Ok(());
         }
         tracing::error!("the log is damaged or gone, and is now written again from memory; check the disk");
         self.needs_rewrite = true;
         // It vouches for all that is in the new file.
         self.commit(&[])
+    }
+
+    /// Whether nobody has written, removed or replaced the file since a scrub found it whole.
+    pub fn is_as_last_scrubbed(&self) -> bool {
+        !self.needs_rewrite && os::fingerprint(&self.folder.join(LOG_FILE)).is_ok_and(|it| Some(it) == self.scrubbed)
     }
 
     fn rewrite(&mut self) -> io::Result<()> {
