@@ -137,11 +137,23 @@ pub fn may_have_had(file: &Path, fingerprint: [u64; 3]) -> io::Result<bool> {
 /// A file's number, and when it was made and last written. Unlike its [`fingerprint`], that outlasts a change of its
 /// permissions, owner or links. `None` if the file system does not know when it was made.
 pub fn origin(file: &Path) -> io::Result<Option<[u64; 3]>> {
-    let nanos = |time: std::time::SystemTime| Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos() as u64);
     let (made, written) =
         (system::made_at(file).and_then(nanos).filter(|&it| it > 0), nanos(file.metadata()?.modified()?));
     let [number, ..] = fingerprint(file)?;
     Ok(made.zip(written).map(|(made, written)| [number, made, written]))
+}
+
+/// When an open file was made, as its [`origin`] has it.
+pub fn birth(file: &File) -> Option<u64> {
+    #[cfg(target_os = "linux")]
+    let made = system::open_file_made_at(file);
+    #[cfg(not(target_os = "linux"))]
+    let made = file.metadata().and_then(|it| it.created()).ok();
+    made.and_then(nanos).filter(|&it| it > 0)
+}
+
+fn nanos(time: std::time::SystemTime) -> Option<u64> {
+    Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos() as u64)
 }
 
 /// Whether this can be the file that had that [`origin`], on a file system that numbers its files afresh at each mount, as FAT

@@ -12,7 +12,7 @@
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | set aside as `HASH.damaged` when it is read, and fetched again |
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
 //! | `anchor-NUMBER` | nothing; one of the two shows that the folder is no copy | the folder counts as a copy |
-//! | `anchor-last` | the last commit's mark, which shows the same of a recent copy | ignored |
+//! | `anchor-last`, `anchor-last.note` | nothing, and the last commit's mark, which shows the same of a recent copy | ignored |
 //! | `suspect` | nothing; until the next commit, the folder may have been renamed | |
 //! | `lock` | nothing; a running peer holds a lock on it | |
 //! | `lock.loan` | nothing; whoever wants a [`Loan`] of the folder holds a lock on it | |

@@ -11,6 +11,7 @@ pub const ALLOW_FRAGMENTS: [(i32, i32, i32); 3] = [
     (libc::IPPROTO_IPV6, libc::IPV6_DONTFRAG, 0),
 ];
 
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
 use rustix::time::{ClockId, clock_gettime};
 
 /// `syncfs` is one flush for any number of files, but waits for all that other programs have written too, which beside a
@@ -43,8 +44,14 @@ fn open_a_small_tree(dir: &Path) -> Option<Vec<File>> {
 
 /// The standard library does not ask where it is built for musl.
 pub fn made_at(file: &Path) -> Option<std::time::SystemTime> {
-    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-    let about = statx(CWD, file, AtFlags::empty(), StatxFlags::BTIME).ok()?;
+    birth_in(statx(CWD, file, AtFlags::empty(), StatxFlags::BTIME).ok()?)
+}
+
+pub fn open_file_made_at(file: &File) -> Option<std::time::SystemTime> {
+    birth_in(statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::BTIME).ok()?)
+}
+
+fn birth_in(about: Statx) -> Option<std::time::SystemTime> {
     let since = Duration::new(about.stx_btime.tv_sec.try_into().ok()?, about.stx_btime.tv_nsec);
     std::time::UNIX_EPOCH.checked_add(since).filter(|_| about.stx_mask & StatxFlags::BTIME.bits() != 0)
 }

@@ -145,7 +145,7 @@ fn contents(folder: &Path) -> io::Result<String> {
 fn all_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
     let is_anchor = |name: &&std::ffi::OsString| {
-        name.to_str().is_some_and(|name| name.starts_with(PREFIX) && name != last_commit::FILE)
+        name.to_str().is_some_and(|name| name.starts_with(PREFIX) && !name.starts_with(last_commit::FILE))
     };
     Ok(names.iter().filter(is_anchor).map(|name| folder.join(name)).collect())
 }

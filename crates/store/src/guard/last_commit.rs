@@ -1,15 +1,18 @@
 //! Telling a folder from a copy that is too recent for the [anchor](super::anchor) to show.
 //!
-//! After each commit a small file is made anew, with the commit's mark and its own time of birth. A restore cannot bring
-//! that time back, and a log that is put back alone falls short of the mark. The file is never synced, so a power cut may
-//! leave an earlier one, an empty one or none. Those show nothing.
+//! After each commit an empty file is made anew, and a *note* beside it gets the commit's mark and that file's time of birth. A
+//! restore cannot bring that time back, and a log that is put back alone falls short of the mark. Neither file is synced, so a
+//! power cut may leave earlier ones, or none. Those show nothing.
+//!
+//! The note is a file of its own, and is written in place, since a new file with contents costs twice as much as an empty one.
 //!
 //! A log also falls short if its last frame is damaged and has lost its seal. But it then ends in no seal, as a backup does.
 
-use std::fs;
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 
+use os::Positioned;
 use peer::{Key, Mark, stored};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, Hash};
@@ -17,13 +20,15 @@ use wire::{Bytes, Hash};
 use crate::files;
 
 pub const FILE: &str = "anchor-last";
+/// Before disk format 19 the note was in [`FILE`] itself.
+const NOTE: &str = "anchor-last.note";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Contents {
     mark: [u8; 16],
     /// That of the commit before.
     previous: Option<[u8; 16]>,
-    /// The file's number and time of birth, if its file system has them.
+    /// A number that is no longer used, and [`FILE`]'s time of birth, if its file system has one.
     birth: Option<[u64; 2]>,
 }
 
@@ -36,22 +41,40 @@ pub enum Sign {
     Restore,
 }
 
-pub fn note(folder: &Path, mark: Mark, previous: Option<Mark>) -> io::Result<()> {
-    forget(folder)?;
-    let path = folder.join(FILE);
-    let mut file = os::create_private(&path)?;
-    let birth = os::origin(&path)?.map(|[number, made, _]| [number, made]);
-    let contents = Contents { mark: mark.0, previous: previous.map(|it| it.0), birth };
-    file.write_all(&wire::encode(&(contents, checksum(contents))))
+#[derive(Default)]
+pub struct Writer {
+    note: Option<File>,
+}
+
+impl Writer {
+    pub fn note(&mut self, folder: &Path, mark: Mark, previous: Option<Mark>) -> io::Result<()> {
+        let note = match self.note.take() {
+            Some(note) => note,
+            None => create_anew(&folder.join(NOTE))?,
+        };
+        let birth = os::birth(&create_anew(&folder.join(FILE))?);
+        let contents = Contents { mark: mark.0, previous: previous.map(|it| it.0), birth: birth.map(|made| [0, made]) };
+        note.write_all_at(&wire::encode(&(contents, checksum(contents))), 0)?;
+        self.note = Some(note);
+        Ok(())
+    }
+}
+
+/// The old file may be a hard link that another folder shares, which must not be written through.
+fn create_anew(path: &Path) -> io::Result<File> {
+    files::if_found(fs::remove_file(path))?;
+    os::create_private(path)
 }
 
 pub fn forget(folder: &Path) -> io::Result<()> {
-    files::if_found(fs::remove_file(folder.join(FILE))).map(drop)
+    [NOTE, FILE].iter().try_for_each(|name| files::if_found(fs::remove_file(folder.join(name))).map(drop))
 }
 
 pub fn check(folder: &Path, records: &[(Key, Bytes)], is_sealed: bool) -> Sign {
     let path = folder.join(FILE);
-    let read = fs::read(&path).ok().and_then(|bytes| wire::decode::<(Contents, Hash)>(&bytes).ok());
+    let bytes = fs::read(&path).ok().filter(|it| !it.is_empty()).or_else(|| fs::read(folder.join(NOTE)).ok());
+    // The end of a longer note may follow it.
+    let read = bytes.and_then(|bytes| Some(wire::decode_head::<(Contents, Hash)>(&bytes).ok()?.0));
     let noted = read.filter(|&(contents, sum)| checksum(contents) == sum).map(|(contents, _)| contents);
     // Either sign alone has another cause: blocks that a power cut left unwritten, or a file system that rounds one of the times.
     let born = noted.and_then(|it| it.birth).map(|[_, made]| made);

@@ -48,6 +48,7 @@ pub(crate) struct RollbackGuard {
     next: Option<Anchor>,
     /// That of the log's last commit.
     mark: Option<Mark>,
+    last_commit: last_commit::Writer,
 }
 
 impl RollbackGuard {
@@ -86,7 +87,8 @@ impl RollbackGuard {
         }
         let next = Some(Anchor::create(folder, recorded)?.sync()?);
         let mark = stored::last_batch(records).map(|(mark, _)| mark);
-        Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next, mark }, guard))
+        let last_commit = Default::default();
+Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next, mark, last_commit }, guard))
     }
 
     /// What the peer's next commit must include. Its first records every doubt that the old anchor cast, so no earlier
@@ -115,7 +117,7 @@ impl RollbackGuard {
         self.outside.mark.as_ref().map_or(Ok(()), |file| file.keep(mark))?;
         self.outside.counter.as_mut().zip(counter).map_or(Ok(()), |(file, counter)| file.keep(counter))?;
         let forgotten = if self.named.is_none() { anchor::forget_a_move(&self.folder) } else { Ok(()) };
-        let noted = last_commit::note(&self.folder, mark, self.mark).and(forgotten);
+        let noted = self.last_commit.note(&self.folder, mark, self.mark).and(forgotten);
         // The counter catches all that the note would, and a full disk needs commits to get rid of anything.
         if self.outside.counter.is_none() {
             noted?;
@@ -131,6 +133,8 @@ impl RollbackGuard {
     pub fn renew_anchor(&mut self) {
         let Some(named) = self.next.take().or(self.named.map(|(anchor, _)| anchor)) else { return };
         self.named = Some((named, Instant::now()));
+        // Somebody may have removed or replaced its file.
+        self.last_commit = Default::default();
         let sync = |new: anchor::Unsynced| thread::Builder::new().name("anchor".into()).spawn(|| new.sync());
         let spare = Anchor::create(&self.folder, Some(named)).and_then(sync);
         self.spare = spare.inspect_err(|error| tracing::debug!(%error, "an anchor stays")).ok();
