@@ -70,6 +70,8 @@ pub(crate) struct Host {
     /// How far the tour and the scrubbing have got.
     toured: CellId,
     scrubbed: (CellId, usize),
+    /// How many replicas in a row the tour has found asleep under a coordinator, with no news of any peer meanwhile.
+    found_well: usize,
     suspect_disk: bool,
     known_peers: usize,
 }
@@ -249,6 +251,7 @@ impl Host {
 
     /// Something has changed about a peer. If it is `back`, it may have missed or lost something.
     pub fn on_peer(&mut self, peer: PeerId, back: bool) {
+        self.found_well = 0;
         let concerned = |replica: &Replica| {
             replica.group.config().on_peer(peer).is_some()
                 || replica.controller.as_ref().is_some_and(|controller| controller.members.recruiter.has_recruit(peer))

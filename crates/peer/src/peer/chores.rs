@@ -22,7 +22,7 @@ pub(super) const FEW_CONTACTS: usize = 40;
 const ROUNDS_A_WEIGHING: u32 = 10;
 /// An idle disk is woken for the clocks only once a day. They run on by the date, but for no more than a month.
 const ROUNDS_AN_IDLE_SAVE: u32 = 24 * 3600;
-/// With no player here, and no write for this long, nothing depends on how fast the uplink is.
+/// With no player here, and no write for this long, the peer is idle.
 const IDLE_AFTER: Duration = Duration::from_secs(30);
 
 /// The last saving of the contacts and clocks.
@@ -61,7 +61,8 @@ impl Peer {
             net.note(note);
         }
         net.links.set_sync(disk.sync_time(net.now));
-        net.links.set_idle(net.now, !self.player.is_wanted() && net.now - disk.last_used() >= IDLE_AFTER);
+        let is_idle = !self.player.is_wanted() && net.now - disk.last_used() >= IDLE_AFTER;
+        net.links.set_idle(net.now, is_idle);
         self.rendezvous_peers.tend(net);
         self.gate.expire(net.now);
         self.gossip.tend(net, disk);
@@ -108,7 +109,7 @@ impl Peer {
         self.friends.tend(&mut self.env, name, self.caught_up_at);
         self.successors.tend(&mut self.env, &self.host);
         self.env.net.ask_for_providers();
-        self.host.do_chores(&mut self.env);
+        self.host.do_chores(&mut self.env, is_idle);
     }
 
     pub(super) fn remember(&mut self, thorough: bool) {

@@ -190,9 +190,9 @@ impl Peer {
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
             Input::ClientCame(client) => {
- self.player.on_client(client);
- self.greet(client);
- }
+                self.player.on_client(client);
+                self.greet(client);
+            }
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => {
                 self.player.forget(now, client);

@@ -88,7 +88,7 @@ impl RollbackGuard {
         let next = Some(Anchor::create(folder, recorded)?.sync()?);
         let mark = stored::last_batch(records).map(|(mark, _)| mark);
         let last_commit = Default::default();
-Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next, mark, last_commit }, guard))
+        Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next, mark, last_commit }, guard))
     }
 
     /// What the peer's next commit must include. Its first records every doubt that the old anchor cast, so no earlier

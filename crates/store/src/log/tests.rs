@@ -369,6 +369,26 @@ fn damage_to_an_open_log_costs_nothing_once_it_is_scrubbed_or_compacted() {
 }
 
 #[test]
+fn a_log_needs_no_scrub_until_somebody_has_written_it() {
+    let dir = tempdir().unwrap();
+    let (mut log, _) = Log::open(dir.path()).unwrap();
+    let path = dir.path().join(LOG_FILE);
+    let changes: [&dyn Fn(&mut Log); 3] = [
+        &|log| log.commit(&[put(1, 10)]).unwrap(),
+        &|log| log.segment.file.write_all_at(b"damage", START).unwrap(),
+        &|_| fs::remove_file(&path).unwrap(),
+    ];
+    for change in changes {
+        (0..2).for_each(|_| log.scrub().unwrap());
+        assert!(log.is_as_last_scrubbed());
+        // Longer than a tick of the clock by which files are dated.
+        thread::sleep(std::time::Duration::from_millis(30));
+        change(&mut log);
+        assert!(!log.is_as_last_scrubbed());
+    }
+}
+
+#[test]
 fn a_scrub_takes_many_frames_in_each_read_and_finds_damage_in_any() {
     struct Counted(File, std::cell::Cell<usize>);
     impl Medium for Counted {

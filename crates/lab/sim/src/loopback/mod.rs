@@ -179,7 +179,7 @@ impl Loopback {
         let process = self.machines[peer].process.insert(Peer::boot(self.now, boot).expect("the folder opens"));
         process.allow_stand_ins();
         is_always_on.then(|| process.set_always_on());
-        self.step(peer, Some(Delivery::Input(Input::ClientCame(CLIENT))));
+        self.connect(peer);
         self.request(peer, Request::Subscribe { resume: None, seen: Vec::new() });
     }
 
@@ -288,6 +288,18 @@ impl Loopback {
 
 /// As a client.
 impl Loopback {
+    pub fn connect(&mut self, peer: usize) {
+        self.step(peer, Some(Delivery::Input(Input::ClientCame(CLIENT))));
+    }
+
+    pub fn disconnect(&mut self, peer: usize) {
+        self.step(peer, Some(Delivery::Input(Input::ClientLeft(CLIENT))));
+    }
+
+    pub fn usage(&self, peer: usize) -> link::Usage {
+        self.machines[peer].process.as_ref().expect("it runs").usage()
+    }
+
     /// All that it has been told.
     pub fn replies(&self, peer: usize) -> &[Reply] {
         &self.machines[peer].replies

@@ -306,12 +306,13 @@ impl Replica {
     }
 
     /// The slow round that every replica gets, asleep or not. While the peer `is_behind`, even a probe needs a turn.
-    pub fn look_in(&mut self, env: &mut Env, is_behind: bool) {
+    /// `patience` is how many probes may be left out.
+    pub fn look_in(&mut self, env: &mut Env, is_behind: bool, patience: u32) {
         let now = env.net.now;
         if !self.is_awake() {
             self.owed = None;
         }
-        if now >= self.probe_at {
+        if now >= self.probe_at + PROBE_EVERY * patience {
             self.probe_at = now + PROBE_EVERY;
             if is_behind {
                 self.pacing.must_probe = true
