@@ -37,7 +37,7 @@ impl PeerId {
             return true;
         }
         let signature = ed25519_dalek::Signature::from_components(signature.0, signature.1);
-        let holds = VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(&bound, &signature).is_ok());
+        let holds = crate::verifying::holds(&self.0, &bound, &signature);
         if holds {
             *place_of(claim) = Some(claim);
         }

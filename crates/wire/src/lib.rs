@@ -26,6 +26,7 @@ mod secret_key;
 mod secrets;
 mod text;
 mod time;
+mod verifying;
 mod versions;
 mod world;
 
