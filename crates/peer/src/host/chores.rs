@@ -44,7 +44,7 @@ impl Host {
             let is_behind = self.turns.is_behind();
             let Some(replica) = self.after(self.toured).and_then(|cell| self.stir(cell)) else { break };
             replica.look_in(env, is_behind, patience as u32);
-            let is_well = replica.group.coordinator().is_some() && !replica.is_awake() && !is_behind;
+            let is_well = replica.group.coordinator().is_some() && !replica.is_awake();
             self.toured = replica.cell;
             self.found_well = if is_well { self.found_well.saturating_add(1) } else { 0 };
             if !self.has_yet_to_try(self.toured) {
