@@ -80,6 +80,10 @@ impl Player {
                 env.feeds.follow(&mut env.net, self.cell());
             }
             Stage::Returning if matches!(self.place, Place::In(_)) => self.rest.stage = Stage::Playing,
+            // The goodbye was committed after the request had come. No action would be taken before the next login.
+            Stage::Returning if self.session_reply.take_if(|(_, reply, _)| !reply.present).is_some() => {
+                self.ask(env.net.now);
+            }
             Stage::Returning | Stage::Playing => {}
         }
     }
