@@ -34,7 +34,7 @@ const NODE_FLOORS: [&str; 3] = [
 ];
 
 /// Libraries that have been read for I/O, clocks and randomness, as the core uses them. Read a new one before adding it.
-const PURE_LIBRARIES: &str = "blake3 branches bs58 bytes crypto_box data-encoding ed25519-dalek fastrand postcard \
+const PURE_LIBRARIES: &str = "blake3 branches bs58 bytes crypto_box data-encoding curve25519-dalek ed25519-dalek fastrand postcard \
     raft rustc-hash serde smallvec slog thiserror toml tracing ts-rs";
 /// The parts of `std` through which a run could differ from the last. `std::{` could hide any of them.
 const IMPURE_PATHS: &str = "std::{ std::env std::fs std::io std::os std::process std::thread";
