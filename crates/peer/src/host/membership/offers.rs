@@ -37,7 +37,8 @@ impl Host {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling))
             }
             SeatTalk::PollCandidate { ahead, sample }
-                if willing && !self.seats.has_room_for(env, cell, ahead, sample.is_some_and(|it| env.chunks.has(it))) =>
+                if willing
+                    && !self.seats.has_room_for(env, cell, ahead, sample.is_some_and(|it| env.chunks.has(it))) =>
             {
                 // The asker's other groups must then ask all the same, since we may have their chunks.
                 let ahead = if env.chunks.has_much_to_spare() { usize::MAX } else { ahead };
