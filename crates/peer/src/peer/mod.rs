@@ -99,6 +99,7 @@ pub struct Peer {
     rounds: u32,
     saved_contacts: usize,
     saved_addresses: usize,
+    saved: chores::Saved,
     /// As the disk has it.
     was_hidden: bool,
     /// See [`Self::only_visit`].
@@ -191,10 +192,13 @@ impl Peer {
             Input::GamePanicked(fault) => {
                 self.env.report_fault(fault.cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault)
             }
-            Input::ClientCame(client) => self.greet(client),
+            Input::ClientCame(client) => {
+                self.player.on_client(client);
+                self.greet(client);
+            }
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => {
-                self.player.forget(client);
+                self.player.forget(now, client);
                 self.inquiries.forget(client);
             }
             Input::Listening(addr) => {
