@@ -30,7 +30,8 @@ impl Host {
     ///
     /// A learner that knows of no such cell may give it the seat, so the other voter does not confirm it either.
     pub(in crate::host) fn withholds_seat(&mut self, from: PeerId, cell: CellId, message: &group::Message) -> bool {
-        if !message.is_reclaim() && !(message.is_of_a_doubted_disk() && self.withheld_seats.contains(&(from, cell))) {
+        let has_it_from_another = message.is_of_a_doubted_disk() && self.withheld_seats.contains(&(from, cell));
+        if !message.is_reclaim() && !has_it_from_another {
             return false;
         }
         let is_in_a_pair = |group: &group::Group| {
