@@ -211,7 +211,7 @@ impl Group {
             adrift.next += lateness * (2 + place);
             adrift.stretched = adrift.next;
         }
-        if now < adrift.next + adrift.extra {
+        if now < adrift.next + adrift.extra || !peers.may_begin() {
             return;
         }
         if !in_reach {

@@ -139,9 +139,12 @@ pub(crate) enum Relation {
 
 impl Log {
     pub(crate) fn position(&self) -> Position {
-        let index = self.applied;
-        let (epoch, chain) = self.link(index).expect("the applied entry is in the log");
-        Position { index, epoch, chain, opening: self.opening_of(index).unwrap_or_default() }
+        self.position_at(self.applied).expect("the applied entry is in the log")
+    }
+
+    pub(crate) fn position_at(&self, index: Index) -> Option<Position> {
+        let (epoch, chain) = self.link(index)?;
+        Some(Position { index, epoch, chain, opening: self.opening_of(index).unwrap_or_default() })
     }
 
     fn is_too_old(&self, position: &Position) -> bool {

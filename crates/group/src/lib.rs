@@ -27,6 +27,7 @@
 //! carry out the [`Output`]s. Tell [`Group::written`] when a write is durable: until then the group holds back
 //! whatever vouches for it.
 
+mod brief;
 mod certificate;
 mod change;
 mod checkpoint;
@@ -58,6 +59,7 @@ mod succession;
 mod thrift;
 mod undo;
 
+pub use brief::Brief;
 pub use certificate::{Attestation, ExportCertificate, Proof, Signer, Standpoint, Subject, Verdict};
 pub use checkpoint::{Checkpoint, ChunkList};
 pub use configuration::{Change, Configuration, Member};
@@ -103,6 +105,10 @@ pub trait Liveness {
     /// How long an entry sent now would wait for this peer's own uplink.
     fn queue(&self) -> std::time::Duration {
         std::time::Duration::ZERO
+    }
+    /// Whether this member may stand, or ask the others anything, just now. If not, its owner reviews it again when it may.
+    fn may_begin(&self) -> bool {
+        true
     }
     /// Whether something as long as a snapshot still waits for this peer's own uplink, on its way to `peer`.
     fn is_copying_to(&self, _peer: PeerId) -> bool {

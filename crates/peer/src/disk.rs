@@ -212,9 +212,14 @@ impl Disk {
         self.edits.append(&mut self.casual);
     }
 
+    /// The last batch that has any of the edits so far.
+    pub fn latest(&self) -> u64 {
+        if self.edits.is_empty() { self.next - 1 } else { self.next }
+    }
+
     /// Waits for all edits so far.
     pub fn wait(&mut self, waiter: Waiter) {
-        let batch = if self.edits.is_empty() { self.next - 1 } else { self.next };
+        let batch = self.latest();
         let is_followed = self.edits.is_empty() && self.last_followed >= self.last_filled;
         let needs_another = matches!(waiter, Waiter::Reply(..)) && !is_followed;
         self.waiters.push_back((batch, needs_another, waiter));

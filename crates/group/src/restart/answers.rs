@@ -44,7 +44,7 @@ impl Group {
     pub(crate) fn seek_confirmation(&mut self, now: Time, peers: &impl Liveness) {
         let (configs, me) = (self.configs(), self.me);
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
-        if now < confirmation.wake {
+        if now < confirmation.wake || !peers.may_begin() {
             return;
         }
         confirmation.wake = now + ASK_AGAIN;

@@ -46,7 +46,32 @@ enum Stage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Incarnations(Vec<(MemberId, Incarnation, Stage, u32)>);
 
+/// One of those in a [`Brief`](crate::Brief). Its first byte has the member's place in the configuration, and the stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PlacedIncarnation(u8, Incarnation);
+
+const STAGES: [Stage; 3] = [Stage::Begun, Stage::Refuted, Stage::Confirmed];
+
+impl PlacedIncarnation {
+    pub fn seat_all(placed: &[Self], config: &Configuration) -> Option<Incarnations> {
+        let seat = |&Self(byte, incarnation): &Self| {
+            let (place, stage) = (usize::from(byte) / STAGES.len(), usize::from(byte) % STAGES.len());
+            Some((config.members.get(place)?.id, incarnation, STAGES[stage], 0))
+        };
+        placed.iter().map(seat).collect::<Option<_>>().map(Incarnations)
+    }
+}
+
 impl Incarnations {
+    /// `None` if one is of no member, or has renounced a promise.
+    pub fn by_place(&self, config: &Configuration) -> Option<Vec<PlacedIncarnation>> {
+        let place = |&(member, incarnation, stage, renounced): &(MemberId, Incarnation, Stage, u32)| {
+            let place = config.members.iter().position(|it| it.id == member).filter(|_| renounced == 0)?;
+            Some(PlacedIncarnation((place * STAGES.len() + stage as usize) as u8, incarnation))
+        };
+        self.0.iter().map(place).collect()
+    }
+
     fn of(&self, member: MemberId) -> Incarnation {
         self.0.iter().find(|(id, ..)| *id == member).map_or(Incarnation::default(), |&(_, incarnation, ..)| incarnation)
     }

@@ -44,7 +44,7 @@ use wire::{Index, MemberId, PeerId, Time};
 
 use self::answers::Answer;
 pub use self::hearsay::Refutation;
-pub(crate) use self::incarnations::Incarnations;
+pub(crate) use self::incarnations::{Incarnations, PlacedIncarnation};
 pub(crate) use self::pacing::NewsDebts;
 use crate::group::Phase;
 use crate::log::Tip;

@@ -57,7 +57,12 @@ fn reboot(sim: &mut Sim, cells: u32) {
     }
     start.print(sim, cells, "every replica is confirmed");
     waits.sort();
-    println!("{} cells were asked for: median {:.2?}, worst {:.2?}", waits.len(), waits.get(waits.len() / 2), waits.last());
+    println!(
+        "{} cells were asked for: median {:.2?}, worst {:.2?}",
+        waits.len(),
+        waits.get(waits.len() / 2),
+        waits.last()
+    );
     if cells <= 1000 {
         while count(sim, Role::Coordinator) < cells {
             sim.run_for(Duration::from_secs(1));
@@ -104,6 +109,9 @@ impl Tally {
         let now = Self::of(sim);
         let each = |total: u64| total as f64 / f64::from(cells);
         let (bytes, datagrams) = (each(now.bytes - self.bytes), each(now.datagrams - self.datagrams));
-        println!("{what} after {:.1?}: one friend sent {bytes:.0} bytes a cell, in {datagrams:.2} packets", now.at - self.at);
+        println!(
+            "{what} after {:.1?}: one friend sent {bytes:.0} bytes a cell, in {datagrams:.2} packets",
+            now.at - self.at
+        );
     }
 }

@@ -32,7 +32,7 @@ impl Host {
         }
         self.notice_new_peers(&env.net);
         for _ in 0..self.replicas.len().div_ceil(ROUNDS_A_TOUR) {
-            let is_behind = self.turns.is_behind();
+            let is_behind = self.upkeep.is_behind();
             let Some(replica) = self.after(self.toured).and_then(|cell| self.stir(cell)) else { break };
             replica.look_in(env, is_behind);
             self.toured = replica.cell;
@@ -54,6 +54,7 @@ impl Host {
                 replica.controller.is_some() && replica.group.config().voters().count() < GROUP_SIZE
             };
             self.touch_where(short, |replica| {
+                replica.pacing.has_news = true;
                 replica.controller.iter_mut().for_each(|controller| controller.members.recruiter.hurry(net.now))
             });
         }

@@ -10,14 +10,12 @@ use wire::{CellId, Epoch, Tick, Time};
 
 use super::leadership::handover::Leadership;
 use super::membership::changes::{Membership, strong_seats};
-use super::membership::{leaving, votes};
+use super::membership::votes;
 use crate::coordinator::Coordinator;
 use crate::env::Env;
 use crate::net::Net;
 use crate::sizes::CROWD;
 
-/// How often a leaver looks whether a swamped friend can take an empty cell by now.
-const SWAMPED_ROUND: Duration = Duration::from_millis(500);
 /// A round trip that takes most of a handover's time.
 const FAR: Duration = Duration::from_millis(400);
 
@@ -76,18 +74,6 @@ impl Controller {
         let is_far = |voter: &Member| net.links.rtt(voter.contact.id) > Some(FAR);
         if group.config().unsettled && group.config().voters().any(is_far) {
             return Time::NEVER;
-        }
-        if let Some(goodbye) = &net.goodbye
-            && !group.is_handing_over()
-            && leaving::are_stayers_swamped(net, group)
-        {
-            if let Some(change) = votes::shed_another(net, group) {
-                group.change(change);
-                return Time::NEVER;
-            }
-            if self.lead.watchers == 0 && goodbye.has_time_to_spare(net.now) {
-                return net.now + SWAMPED_ROUND;
-            }
         }
         self.lead.hand_over(&self.members, net, group, crowd, |_| true);
         if group.is_handing_over() || net.goodbye.is_none() && group.config().voters().count() > 1 {

@@ -245,7 +245,7 @@ impl Host {
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
         self.make_way_for_a_twin(env, from.id, cell);
-        if self.turns.holds_back(cell) {
+        if self.replicas.get(&cell).is_some_and(|it| it.pacing.is_queued()) {
             self.touch(cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
         }
         if doubt && env.net.is_backed_up() {

@@ -11,7 +11,7 @@ mod recovery;
 mod replica;
 mod storage;
 mod thaw;
-mod turns;
+mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,11 +38,11 @@ use self::storage::snapshots::PendingSnapshots;
 use self::thaw::deposits::Deposits;
 use self::thaw::promises::Promises;
 pub(crate) use self::thaw::promises::bond_key;
-use self::turns::Turns;
+use self::upkeep::Upkeep;
 use crate::cell::{Clock, NewClocks, State, base_version, tree};
 use crate::env::Env;
 use crate::message::{Hint, Message, OfferTalk};
-use crate::net::{Net, Quest};
+use crate::net::{Manner, Net, Quest};
 use crate::sizes::{AWAITED, ENDANGERED};
 
 #[derive(Default)]
@@ -63,7 +63,7 @@ pub(crate) struct Host {
     pub verdict: Verdict,
     former: FormerCells,
     dirty: Vec<CellId>,
-    turns: Turns,
+    upkeep: Upkeep,
     /// Each replica's `wake`, unless that is never.
     timers: BTreeSet<(Time, CellId)>,
     outputs: Vec<group::Output>,
@@ -134,7 +134,8 @@ impl Host {
     }
 
     fn erase(&mut self, env: &mut Env, cell: CellId) {
-        if let Some(replica) = self.replicas.remove(&cell) {
+        if let Some(mut replica) = self.replicas.remove(&cell) {
+            self.upkeep.cancel(&mut replica);
             self.timers.remove(&(replica.wake, cell));
             self.former.note(env, cell, replica.group.position());
             env.routes.note_era(&mut env.net, cell, Era::default());
@@ -155,7 +156,7 @@ impl Host {
         Some(replica)
     }
 
-    /// The same, but if the cell is idle it only writes and sends what it has. The rest waits for its [turn](turns).
+    /// The same, but if the cell is idle it only writes and sends what it has. The rest waits in the [queue](upkeep).
     fn stir(&mut self, cell: CellId) -> Option<&mut Replica> {
         let replica = self.replicas.get_mut(&cell)?;
         wire::prefetch::<Replica>(replica);
@@ -254,6 +255,7 @@ impl Host {
                 || replica.controller.as_ref().is_some_and(|controller| controller.members.recruiter.has_recruit(peer))
         };
         self.touch_where(concerned, |replica| {
+            replica.pacing.has_news = true;
             if back && !replica.pacing.to_greet.contains(&peer) {
                 replica.pacing.to_greet.push(peer)
             }
@@ -289,6 +291,7 @@ impl Host {
         self.touch_where(
             |_| true,
             |replica| {
+                replica.pacing.has_news = true;
                 if probe {
                     replica.pulse.is_in_touch = false;
                     replica.pacing.must_probe = true;
@@ -322,11 +325,13 @@ impl Host {
     }
 
     pub fn on_written(&mut self, cell: CellId, write: u64) {
-        self.stir(cell).into_iter().for_each(|replica| replica.group.written(write));
+        if let Some(replica) = self.touch(cell) {
+            replica.group.written(write);
+        }
     }
 
     pub fn wake(&self) -> Time {
-        self.timers.first().map_or(Time::NEVER, |&(time, _)| time).min(self.turns.wake.unwrap_or(Time::NEVER))
+        self.timers.first().map_or(Time::NEVER, |&(time, _)| time)
     }
 
     /// Drives every replica that something has happened to, or whose time has come.
@@ -335,11 +340,11 @@ impl Host {
             self.notice_new_peers(&env.net);
         }
         self.drive_replicas(env);
-        self.give_turns(env);
         if matches!(self.polling, Polling::Wanted) {
             self.begin_poll(env);
             self.drive_replicas(env);
         }
+        self.do_upkeep(env);
         self.save_verdict(env);
     }
 
@@ -353,12 +358,13 @@ impl Host {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             replica.dirty = false;
             env.routes.note_era(&mut env.net, cell, replica.group.era());
-            let fate = if self.turns.admits(&env.net, replica, hosted) {
+            let is_driven = self.upkeep.admit(&mut env.net, replica, hosted);
+            let mut fate = if is_driven {
                 let fate = replica.contain(env, |replica, env| replica.drive(env, &mut self.outputs));
                 // One that has just halted has yet to tell its group.
                 let fate = fate.unwrap_or(Fate::WakeAt(env.net.now));
                 replica.take_pulse(&env.net);
-                let is_at_leisure = !self.turns.is_behind() && !env.net.links.is_starved(env.net.now);
+                let is_at_leisure = !self.upkeep.is_behind() && !env.net.links.is_starved(env.net.now);
                 if is_at_leisure || replica.pacing.is_wanted(env.net.now) {
                     replica.ask_why(&mut env.net);
                     replica.look_if_lost(&mut env.net);
@@ -367,6 +373,17 @@ impl Host {
             } else {
                 replica.stand_by(env, &mut self.outputs)
             };
+            if let (Manner { begins_nothing: true, .. }, Fate::WakeAt(time)) =
+                (std::mem::take(&mut env.net.bundles.manner), &mut fate)
+            {
+                self.upkeep.put_off(&env.net, replica, is_driven);
+                // What it has just applied may have brought it players.
+                if upkeep::is_awaited(replica, env.net.now) {
+                    *time = env.net.now;
+                } else if replica.pacing.is_queued() {
+                    *time = Time::NEVER;
+                }
+            }
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {
                 _ if replica.group.needs_poll() => self.polling.want(),

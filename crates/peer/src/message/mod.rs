@@ -6,6 +6,7 @@ mod answer;
 mod append;
 mod appended;
 mod bans;
+mod bundle;
 mod chunk;
 mod comparison;
 mod copies;
@@ -36,6 +37,7 @@ pub(crate) use self::answer::{Answer, Greeting, SessionReply};
 pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
 pub(crate) use self::appended::Appended;
 pub(crate) use self::bans::{BanTalk, LeftPart};
+pub(crate) use self::bundle::{Bundle, Item};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
@@ -95,6 +97,7 @@ pub(crate) enum Message {
     Signing(CellId, SigningTalk),
     Overview(OverviewTalk),
     Vetting(CellId, VettingTalk),
+    Bundle(Bundle),
 }
 
 /// What a sender must have shown for its message to count.
@@ -130,6 +133,8 @@ impl Message {
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
             Self::Overview(_) => Needs::Admission,
             Self::Signing(..) | Self::Vetting(..) => Needs::Seat,
+            // Each message in it has needs of its own.
+            Self::Bundle(_) => Needs::Nothing,
             Self::Request(_, request) => request.needs(),
             Self::Route(_, talk) => match talk {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou { .. } => {
@@ -247,6 +252,7 @@ impl Message {
             | Self::Order(_)
             | Self::Append(..)
             | Self::Signing(..)
+            | Self::Bundle(_)
             | Self::Vetting(..) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }

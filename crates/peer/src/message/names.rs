@@ -35,7 +35,7 @@ pub(crate) fn kinds(message: &Message) -> Vec<String> {
         Message::Bans(it) => vec![of(it)],
         Message::Copies(it) => vec![of(it)],
         Message::Successor(it) => vec![of(it)],
-        Message::Friends { .. } | Message::HostName(_) | Message::Providers(_) => Vec::new(),
+        Message::Friends { .. } | Message::HostName(_) | Message::Providers(_) | Message::Bundle(_) => Vec::new(),
     };
     [vec![of(message)], inner].concat()
 }

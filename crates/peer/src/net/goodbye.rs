@@ -48,11 +48,6 @@ impl Goodbye {
         now < self.kept.1 + AFTER_PROGRESS
     }
 
-    /// Whether it can wait for a successor's queue to go. If that stays, half of its time is left to try all the same.
-    pub fn has_time_to_spare(&self, now: Time) -> bool {
-        now < self.kept.1 + AFTER_PROGRESS / 2
-    }
-
     /// Whether a later leaver may be taking the earlier ones' votes.
     pub fn expects_a_change(&self, now: Time, round_trip: Duration) -> bool {
         now < self.changed_at + (round_trip * TRIPS_A_CHANGE).max(QUICKEST_CHANGE)

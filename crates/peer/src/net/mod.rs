@@ -3,6 +3,7 @@
 mod acquaintances;
 pub(crate) mod age;
 mod backlog;
+mod bundles;
 mod census;
 mod codes;
 mod costs;
@@ -26,6 +27,7 @@ use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
 pub(crate) use self::backlog::Backlog;
+pub(crate) use self::bundles::{Bundles, Manner};
 pub(crate) use self::census::Census;
 pub(crate) use self::costs::Costs;
 pub(crate) use self::goodbye::Goodbye;
@@ -35,8 +37,8 @@ pub(crate) use self::rendezvous::RendezvousPeers;
 pub(crate) use self::slowness::STALL;
 use crate::lineages::Lineages;
 use crate::message::{
-    AdmissionTalk, Answer, BanTalk, CellRequest, ChunkTalk, FeedTalk, Footing, Hint, Message, OfferTalk, SeatTalk,
-    WordTalk,
+    AdmissionTalk, Answer, BanTalk, CellRequest, ChunkTalk, FeedTalk, Footing, Hint, Item, Message, OfferTalk,
+    SeatTalk, WordTalk,
 };
 use crate::sizes::GROUP_SIZE;
 use crate::sizes::{CROWD, QUIET_TICK_EVERY, TICK_EVERY};
@@ -114,6 +116,7 @@ pub(crate) struct Net {
     pub overlay: Overlay<Hint>,
     pub providers: Providers,
     pub backlog: Backlog,
+    pub bundles: Bundles,
     pub census: Census,
     pub distrusted: Vec<(PeerId, Time)>,
     pub lineages: Lineages,
@@ -161,6 +164,9 @@ impl Net {
         let is_greeting = matches!(message, Message::Overlay(_)) && self.overlay.len() < FEW_REMEMBERED;
         if is_greeting || message.calls_for_lineage() {
             self.show_lineage(class, to);
+        }
+        if self.bundles.manner.is_bundled && message.is_upkeep() && !class.is_paced() {
+            return self.bundles.push(self.now, to, Item::Whole(head), None);
         }
         let care = match &message {
             Message::Request(_, CellRequest::Act { .. }) => Care::Twice,
@@ -442,6 +448,7 @@ fn class_of(message: &Message) -> Class {
             Class::Lookup
         }
         Message::Chunk(..) | Message::Poll(..) => Class::Event,
+        Message::Bundle(_) => bundles::CLASS,
     }
 }
 
@@ -478,6 +485,10 @@ impl Liveness for Peers<'_> {
 
     fn queue(&self) -> Duration {
         self.net.links.wait(self.net.now, Class::Commit)
+    }
+
+    fn may_begin(&self) -> bool {
+        !self.net.bundles.manner.begins_nothing
     }
 
     fn is_copying_to(&self, peer: PeerId) -> bool {
@@ -519,6 +530,7 @@ impl Net {
             overlay,
             providers: Providers::default(),
             backlog: Backlog::default(),
+            bundles: Bundles::default(),
             census: Census::default(),
             distrusted: Vec::new(),
             goodbye: None,

@@ -22,11 +22,11 @@ fn slowness(round_trip: Duration, sync: Duration) -> Duration {
 impl Net {
     /// Of having `peer` write something and say so.
     pub fn slowness_of(&self, peer: PeerId) -> Duration {
-        slowness(self.links.rtt(peer).unwrap_or_default(), self.links.sync(peer))
+        slowness(self.links.rtt(peer).unwrap_or_default(), self.links.sync(peer)) + self.bundles.delay()
     }
 
     /// Of a group whose members this peer does not watch. They are taken to be like those that it does.
     pub fn slowness(&self) -> Duration {
-        slowness(self.links.typical_round_trip(), self.links.typical_sync())
+        slowness(self.links.typical_round_trip(), self.links.typical_sync()) + self.bundles.delay()
     }
 }

@@ -82,6 +82,7 @@ impl Peer {
             world,
             rng: rng.fork(),
             backlog: Default::default(),
+            bundles: Default::default(),
             census: Default::default(),
             distrusted: Vec::new(),
             goodbye: None,

@@ -107,12 +107,16 @@ impl Peer {
                     }
                     self.host.on_peer(peer, condition == Condition::Well);
                 }
-                link::Output::Reset(peer) => self.host.on_peer(peer, true),
+                link::Output::Reset(peer) => {
+                    net.bundles.on_reset(peer);
+                    self.host.on_peer(peer, true)
+                }
                 link::Output::Restarted(peer) => {
                     self.env.feeds.on_restart(peer);
                     self.friends.on_restart(peer);
                     self.successors.on_restart(peer);
                     net.lineages.on_restart(peer);
+                    net.bundles.on_reset(peer);
                     self.host.on_restart(peer);
                     self.host.on_peer(peer, true)
                 }
@@ -199,6 +203,7 @@ impl Peer {
                     self.dispatch(coordinator, Message::Group(cell, append), body);
                 }
             }
+            Message::Bundle(bundle) => self.on_bundle(from, bundle),
             Message::Signing(cell, talk) => host.on_signing(env, from, cell, talk),
             Message::Vetting(cell, talk) => host.on_vetting(env, from, cell, talk),
             Message::Compare(cell, comparison) => host.on_comparison(env, from, cell, comparison),

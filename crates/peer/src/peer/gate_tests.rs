@@ -12,7 +12,7 @@ use crate::{Boot, Origin};
 const TALKS: &str = "Message CellRequest Answer CellMessage Comparison";
 
 /// What gets through from anybody, each for its reason.
-const OPEN: [(&str, &str); 6] = [
+const OPEN: [(&str, &str); 7] = [
     (
         "a newcomer needs them",
         "Overlay, Request Apply, Route Where, Route Here, Route NotHere, Route WhereAreYou, Answer Beside, \
@@ -34,6 +34,7 @@ const OPEN: [(&str, &str); 6] = [
         Signing Sign, Signing Signed, Signing Dial, Vetting Endorse, Vetting Endorsed, Vetting Doubt, Vetting Opinion, Vetting Overdue, \
         Vetting Unanswered, Vetting Recruit, Vetting Neglects",
     ),
+    ("each message in it is screened", "Bundle"),
     ("silence would mislead", "Poll Ask"),
     ("only from a founder", "Offer Woken"),
 ];

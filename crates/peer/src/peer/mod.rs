@@ -2,6 +2,7 @@
 
 mod allowance;
 mod boot;
+mod bundles;
 mod chores;
 mod clients;
 mod dispatch;
@@ -276,7 +277,7 @@ impl Peer {
         parts
             .into_iter()
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
-            .chain([self.overviews.wake(), self.signer.wake(), self.filer.wake()])
+            .chain([net.bundles.wake(), self.overviews.wake(), self.signer.wake(), self.filer.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .chain(self.status_askers.iter().map(|asker| asker.due))

@@ -8,7 +8,6 @@ use super::housemates::peers_at_hand;
 use crate::Note;
 use crate::host::Host;
 use crate::host::replica::Replica;
-use crate::host::turns::OVERLOADED_MS;
 use crate::net::age::is_sidelined;
 use crate::net::{Net, Peers};
 use crate::sizes::GROUP_SIZE;
@@ -64,13 +63,6 @@ pub(super) fn is_shed_in_vain(voters: usize, lost: usize) -> bool {
 /// Whether the stayers are no majority.
 fn would_stop(net: &Net, group: &Group) -> bool {
     stayers(net, group).filter(|stayer| stayer.voter).count() < group.config().majority()
-}
-
-/// Whether the group needs its leavers, and every voter who stays has a long queue. Such a one would win the election, whose
-/// messages go first, and be deposed before its first entry had left.
-pub(in crate::host) fn are_stayers_swamped(net: &Net, group: &Group) -> bool {
-    let queues = stayers(net, group).filter(|it| it.voter).map(|it| net.vitals(it.contact.id).load_ms);
-    queues.min().is_some_and(|ms| ms >= OVERLOADED_MS) && would_stop(net, group)
 }
 
 /// The voters that are staying, and have yet to show a leaver that they can vote. Only a coordinator hears unasked that one

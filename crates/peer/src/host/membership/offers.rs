@@ -106,6 +106,7 @@ impl Host {
                     self.fill(env, cell, member, seat, snapshot);
                     if let Some((replica, &(first, _))) = self.touch(cell).zip(voters.first()) {
                         replica.group.begin_with(env.net.now, first);
+                        replica.pacing.hurry(env.net.now);
                     }
                     self.drive(env);
                 }

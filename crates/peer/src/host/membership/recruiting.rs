@@ -136,13 +136,6 @@ impl Recruiter {
         self.fruitless = self.fruitless.min(1);
     }
 
-    /// Begins no search before then.
-    pub fn put_off(&mut self, until: Time) {
-        if let Search::NotBefore(time) = &mut self.search {
-            *time = until.max(*time);
-        }
-    }
-
     /// How many recruits are copying.
     pub fn count(&self) -> usize {
         self.recruits.len()
@@ -294,7 +287,11 @@ impl Recruiter {
         for candidate in &candidates {
             net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::PollCandidate { sample, ahead }));
         }
-        self.search = Search::Polling { until: net.now + CANDIDATE_POLL, unanswered: candidates, willing: Vec::new() };
+        self.search = Search::Polling {
+            until: net.now + CANDIDATE_POLL + net.bundles.delay(),
+            unanswered: candidates,
+            willing: Vec::new(),
+        };
     }
 
     fn weigh(&self, net: &Net, group: &Group, candidates: &mut [Candidate<Contact>]) {

@@ -120,11 +120,6 @@ pub(super) fn shed_before_leaving(net: &Net, group: &Group) -> Option<Change> {
     shed_sparing(net, group, |it| is_later(it) || in_vain.is_some_and(|spared| spared.id == it.id))
 }
 
-/// The same by one that spares its successor the work. It stops at three, who can still do without any one of them.
-pub(in crate::host) fn shed_another(net: &Net, group: &Group) -> Option<Change> {
-    shed_sparing(net, group, |it| it.id == group.me() || !it.voter).filter(|_| group.config().voters().count() > 3)
-}
-
 /// A voter of an odd group first loses only its vote, since that can be undone if the rest turn out to need it.
 fn removal(group: &Group, member: &Member) -> Change {
     let may_be_needed = member.voter && group.config().voters().count() % 2 == 1 && !group.is_vacant(member.id);

@@ -32,7 +32,7 @@ use super::leadership::ousting::Ousting;
 use super::leadership::reigns::Reigns;
 use super::leadership::standby::{Standby, mind_silence};
 use super::storage::new_chunks::NewChunks;
-use super::turns::{Pacing, is_awaited};
+use super::upkeep::Pacing;
 use crate::cell::{Applied, Clock, DeferredApply, State, StateAhead};
 use crate::chunks::Source;
 use crate::coordinator::{Coordinator, Desk};
@@ -263,6 +263,7 @@ impl Replica {
         if self.ousting.ignores(env.net.now, &self.group, from.id) {
             return;
         }
+        self.pacing.hear(&env.net, &message);
         self.unanswered_since.take_if(|_| message.is_of_a_coordinator());
         let Some(message) = self.contain(env, |replica, env| replica.vet(env, from, message)).flatten() else { return };
         self.probe_at = self.probe_at.max(env.net.now + PROBE_EVERY);
@@ -305,7 +306,7 @@ impl Replica {
         self.chunks().into_iter().chain(self.awake.iter().flat_map(|awake| awake.sealed.chunks.iter().copied()))
     }
 
-    /// The slow round that every replica gets, asleep or not. While the peer `is_behind`, even a probe needs a turn.
+    /// The slow round that every replica gets, asleep or not. While the peer `is_behind`, even a probe is a job.
     pub fn look_in(&mut self, env: &mut Env, is_behind: bool) {
         let now = env.net.now;
         if !self.is_awake() {
@@ -425,8 +426,7 @@ impl Replica {
         if !self.is_awake() {
             self.group.park();
         }
-        // What it has just applied may have brought it players.
-        Fate::WakeAt(if is_awaited(self, env.net.now) { env.net.now } else { Time::NEVER })
+        Fate::WakeAt(Time::NEVER)
     }
 
     /// Returns false if the member has been removed.
@@ -469,7 +469,7 @@ impl Replica {
         if self.is_coordinating_awake() && env.net.condition() != Condition::Sick {
             wake = self.coordinate(env, |coordinator, desk| coordinator.tend(desk)).unwrap_or(wake);
         }
-        if let Some(controller) = &mut self.controller {
+        if let Some(controller) = self.controller.as_mut().filter(|_| !env.net.bundles.manner.begins_nothing) {
             let mut coordinator = self.awake.as_mut().and_then(|awake| awake.coordinator.as_mut());
             if let Some(coordinator) = &mut coordinator {
                 coordinator.awaits_relief = controller.lead.expects_relief(&controller.members, &env.net, &self.group);

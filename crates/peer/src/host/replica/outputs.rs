@@ -68,6 +68,11 @@ impl Replica {
                 self.accompany(&mut env.net, to, message);
             }
             match output {
+                Output::Send(to, message)
+                    if env.net.bundles.manner.is_bundled && message.snapshot().is_none() && !message.is_bulk() =>
+                {
+                    env.net.bundle(&to, cell, &self.group, message)
+                }
                 // A member that is catching up would take all of a busy uplink from the events. Its later appends must not
                 // overtake those that wait, or it would be sent them all again, for ever.
                 Output::Send(to, message)

@@ -84,6 +84,7 @@ impl Replica {
             let is_disputed = env.feeds.is_disputed(self.cell);
             let is_due = is_idle || is_long || is_disputed || !self.group.has_certified_checkpoint();
             if is_due
+                && !env.net.bundles.manner.begins_nothing
                 && awake.sealed.draft().is_none_or(|it| it.verdict.is_none())
                 && env.net.condition() != Condition::Sick
             {

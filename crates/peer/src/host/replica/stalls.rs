@@ -13,7 +13,7 @@ use wire::{CellId, Contact, Index, PeerId, Time};
 use super::Replica;
 use crate::friends::is_online;
 use crate::host::Host;
-use crate::host::turns::is_awaited;
+use crate::host::upkeep::is_awaited;
 use crate::message::{Message, RouteTalk, Stall};
 use crate::net::{Net, Peers, Quest};
 use crate::sizes::{ORPHANED, OVERDUE};
@@ -168,8 +168,8 @@ impl Host {
     pub fn stalls(&self, net: &Net) -> impl Iterator<Item = (CellId, Stall)> {
         self.replicas.values().filter_map(|replica| {
             let mut stall = replica.best_account(net)?;
-            // Between two of its turns a cell is in no queue, but it is paced all the same.
-            if stall.cause == Cause::Unknown && self.turns.is_behind() && !is_awaited(replica, net.now) {
+            // Between two of its jobs a cell is in no queue, but it is paced all the same.
+            if stall.cause == Cause::Unknown && self.upkeep.is_behind() && !is_awaited(replica, net.now) {
                 stall.cause = Cause::Queued;
             }
             Some((replica.cell, stall))

@@ -1,0 +1,50 @@
+//! What two peers say to each other about many idle cells at once. [`crate::net::Bundles`] has the protocol.
+
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, CellId};
+
+use super::{Message, OfferTalk, SeatTalk, VettingTalk};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Bundle {
+    pub serial: u64,
+    pub items: Vec<Item>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    Brief(CellId, Box<group::Brief>),
+    /// A message, encoded, so that bundles cannot nest.
+    Whole(Bytes),
+    /// I could not expand the brief at this place in that bundle of yours. Send it whole.
+    Unclear {
+        serial: u64,
+        place: usize,
+    },
+    /// I have dealt with your bundles up to this one, and my answers have gone ahead. Begin nothing while more than `credit`
+    /// bytes wait for this word.
+    Done {
+        serial: u64,
+        credit: u32,
+    },
+}
+
+impl Item {
+    pub fn is_message(&self) -> bool {
+        matches!(self, Self::Brief(..) | Self::Whole(_))
+    }
+}
+
+impl Message {
+    /// Whether it is a group's upkeep, which may go in a bundle if nobody waits for its cell.
+    pub fn is_upkeep(&self) -> bool {
+        matches!(
+            self,
+            Self::Group(..)
+                | Self::Seat(_, SeatTalk::PollCandidate { .. } | SeatTalk::Invite { .. })
+                | Self::Offer(_, OfferTalk::Willing { .. } | OfferTalk::Unwilling | OfferTalk::Full)
+                | Self::Offer(_, OfferTalk::Busy { .. } | OfferTalk::Copying(_) | OfferTalk::Ready(_))
+                | Self::Vetting(_, VettingTalk::Recruit(_))
+        )
+    }
+}

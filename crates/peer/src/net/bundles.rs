@@ -1,0 +1,307 @@
+//! Carrying the upkeep of all the idle cells that two peers share, and telling how much more of it may begin.
+//!
+//! Such messages gather in one *lane* for each partner, and leave in [`Bundle`]s with what the game leaves of the uplink.
+//! The receiver says [`Done`](Item::Done) once it has read a bundle and written what came of it, behind its answers. So that
+//! word waits for both lines, the receiver's processor and its disk, just as the answers do.
+//!
+//! Until then the bundle's bytes are *owed*. No job [begins](Bundles::has_room) while a partner owes more than the *credit* that
+//! it has granted, or all together owe more than our own line carries in a moment. Answers need no credit, so nothing can deadlock.
+//! A partner that says nothing for long is passed over.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use link::{Class, Health, Links};
+use wire::{Blob, CellId, Contact, PeerId, Time, encode, encoded_len};
+
+use crate::message::{Bundle, Item, Message};
+
+/// It yields to the game and to lookups, and does not count as the load by which duties are given out.
+pub(super) const CLASS: Class = Class::View;
+/// So much of the uplink may be owed: a round trip and two syncs, and enough of a queue to keep the line busy.
+const WINDOW: Duration = Duration::from_millis(300);
+/// The least is also a partner's credit until it has named one. Past the most, processors are the limit.
+const CREDIT: (usize, usize) = (2 << 10, 256 << 10);
+/// The link is handed only so much ahead, since a player's view would wait behind it.
+const HANDED_AHEAD: Duration = Duration::from_millis(30);
+const BUNDLE_BYTES: usize = 3 << 10;
+/// Counted from when a bundle has left.
+const CREDIT_EXPIRES: Duration = Duration::from_secs(5);
+/// A partner shares in our credit for so long after its last bundle, and its last delay counts for so long.
+const RECENT: Duration = Duration::from_secs(2);
+/// Of all lanes together. A message beyond it is lost, and repeated by whoever needs it.
+const MAX_QUEUED: usize = 8 << 20;
+
+/// How the replica that is being driven, or the message that is being answered, is to speak.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Manner {
+    pub is_bundled: bool,
+    /// It only answers, and finishes what is under way. All else waits in the [queue](crate::host).
+    pub begins_nothing: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Bundles {
+    pub manner: Manner,
+    lanes: BTreeMap<PeerId, Lane>,
+    serial: u64,
+    /// The lanes send in a round.
+    last_served: Option<PeerId>,
+    /// What counts only once the disk has caught up, each with the batch that it waits for, when that is known.
+    unwritten: VecDeque<(Option<u64>, PeerId, Unwritten)>,
+    /// How much longer an exchange has lately taken by bundle. Every timeout of a bundled replica grows by it.
+    delay: Duration,
+    wake: Option<Time>,
+}
+
+struct Lane {
+    to: Contact,
+    queue: VecDeque<Queued>,
+    queued_bytes: usize,
+    sent: VecDeque<Sent>,
+    /// Of messages that are queued, sent, or expected once the disk has written.
+    owed: usize,
+    credit: usize,
+    /// Its credit has expired, and it has not spoken since.
+    is_silent: bool,
+    /// When its last message came.
+    heard_at: Option<Time>,
+    /// How long its last `Done` took, and when that came.
+    took: (Duration, Time),
+}
+
+struct Queued {
+    item: Item,
+    /// In case the item is a brief that turns out to be unclear.
+    whole: Option<Box<group::Message>>,
+    bytes: usize,
+    since: Time,
+}
+
+struct Sent {
+    serial: u64,
+    bytes: usize,
+    /// When its first item was queued.
+    since: Time,
+    left_at: Time,
+    briefs: Vec<(usize, CellId, Box<group::Message>)>,
+}
+
+enum Unwritten {
+    /// We have read this bundle of theirs.
+    Read(u64),
+    /// They have answered so many bytes, or a job has yet to send about so many. Its next step may be waiting for the disk.
+    Owed(usize),
+}
+
+impl Lane {
+    fn new(to: Contact) -> Self {
+        let (queue, queued_bytes, sent, owed, is_silent, heard_at, took) = Default::default();
+        Self { to, queue, queued_bytes, sent, owed, credit: CREDIT.0, is_silent, heard_at, took }
+    }
+
+    fn push(&mut self, now: Time, item: Item, whole: Option<Box<group::Message>>) {
+        let bytes = encoded_len(&item);
+        self.queued_bytes += bytes;
+        self.owed += if item.is_message() { bytes } else { 0 };
+        self.queue.push_back(Queued { item, whole, bytes, since: now });
+    }
+
+    fn seal(&mut self, now: Time, serial: u64) -> Bundle {
+        let mut sent = Sent { serial, bytes: 0, since: now, left_at: now, briefs: Vec::new() };
+        let (mut items, mut length) = (Vec::new(), 0);
+        while let Some(Queued { item, whole, bytes, since }) = self.queue.pop_front_if(|_| length < BUNDLE_BYTES) {
+            length += bytes;
+            if item.is_message() {
+                (sent.bytes, sent.since) = (sent.bytes + bytes, sent.since.min(since));
+            }
+            if let (Item::Brief(cell, _), Some(whole)) = (&item, whole) {
+                sent.briefs.push((items.len(), *cell, whole));
+            }
+            items.push(item);
+        }
+        self.queued_bytes -= length;
+        if sent.bytes > 0 {
+            self.sent.push_back(sent);
+        }
+        Bundle { serial, items }
+    }
+
+    fn is_heeded(&self, links: &Links) -> bool {
+        !self.is_silent && links.health(self.to.id) != Health::Down
+    }
+
+    fn delay(&self, now: Time) -> Duration {
+        let oldest = self.sent.front().map(|it| it.since).or(self.queue.front().map(|it| it.since));
+        let lately = if now - self.took.1 < RECENT { self.took.0 } else { Duration::ZERO };
+        oldest.map_or(Duration::ZERO, |since| now - since).max(lately)
+    }
+
+    fn is_sending_to_us(&self, now: Time) -> bool {
+        self.heard_at.is_some_and(|at| now - at < RECENT)
+    }
+}
+
+impl Bundles {
+    fn lane(&mut self, to: &Contact) -> &mut Lane {
+        let lane = self.lanes.entry(to.id).or_insert_with(|| Lane::new(*to));
+        lane.to = *to;
+        lane
+    }
+
+    pub(super) fn push(&mut self, now: Time, to: &Contact, item: Item, whole: Option<Box<group::Message>>) {
+        let lanes = self.lanes.len().max(1);
+        let lane = self.lane(to);
+        if lane.queued_bytes < MAX_QUEUED / lanes {
+            lane.push(now, item, whole);
+        }
+    }
+
+    /// A job will send about so much once the disk has written.
+    pub fn expect(&mut self, to: &Contact, bytes: usize) {
+        self.lane(to).owed += bytes;
+        self.unwritten.push_back((None, to.id, Unwritten::Owed(bytes)));
+    }
+
+    pub fn note_read(&mut self, now: Time, from: &Contact, serial: u64, unclear: Vec<Item>) {
+        for item in unclear {
+            self.push(now, from, item, None);
+        }
+        self.lane(from).heard_at = Some(now);
+        // A disk that has stopped must not make this grow.
+        self.unwritten
+            .retain(|(batch, peer, it)| !(batch.is_none() && *peer == from.id && matches!(it, Unwritten::Read(_))));
+        self.unwritten.push_back((None, from.id, Unwritten::Read(serial)));
+    }
+
+    pub fn on_unclear(&mut self, now: Time, from: PeerId, serial: u64, place: usize) {
+        if let Some(lane) = self.lanes.get_mut(&from)
+            && let Some(sent) = lane.sent.iter_mut().find(|it| it.serial == serial)
+            && let Some(at) = sent.briefs.iter().position(|it| it.0 == place)
+        {
+            let (_, cell, whole) = sent.briefs.swap_remove(at);
+            lane.push(now, Item::Whole(encode(&Message::Group(cell, *whole))), None);
+        }
+    }
+
+    pub fn on_done(&mut self, now: Time, from: PeerId, serial: u64, credit: u32) {
+        let Some(lane) = self.lanes.get_mut(&from) else { return };
+        (lane.credit, lane.is_silent) = ((credit as usize).clamp(CREDIT.0, CREDIT.1), false);
+        while let Some(sent) = lane.sent.pop_front_if(|it| it.serial <= serial) {
+            lane.took = (now - sent.since, now);
+            self.unwritten.push_back((None, from, Unwritten::Owed(sent.bytes)));
+        }
+    }
+
+    /// Whatever it was sent is lost.
+    pub fn on_reset(&mut self, peer: PeerId) {
+        if let Some(lane) = self.lanes.get_mut(&peer) {
+            lane.owed -= lane.sent.drain(..).map(|it| it.bytes).sum::<usize>();
+            lane.is_silent = false;
+        }
+    }
+
+    /// Call it once the replicas have been driven. All their writes are in the batches up to `latest`.
+    pub fn follow_disk(&mut self, now: Time, window: usize, latest: u64, durable: u64) {
+        for (batch, ..) in self.unwritten.iter_mut().rev().take_while(|it| it.0.is_none()) {
+            *batch = Some(latest);
+        }
+        while let Some((_, peer, unwritten)) = self.unwritten.pop_front_if(|it| it.0 <= Some(durable)) {
+            let senders = self.lanes.values().filter(|it| it.is_sending_to_us(now)).count();
+            let Some(lane) = self.lanes.get_mut(&peer) else { continue };
+            match unwritten {
+                Unwritten::Owed(bytes) => lane.owed -= bytes,
+                Unwritten::Read(serial) => {
+                    let superseded = lane.queue.pop_back_if(|it| matches!(it.item, Item::Done { .. }));
+                    lane.queued_bytes -= superseded.map_or(0, |it| it.bytes);
+                    lane.push(now, Item::Done { serial, credit: (window / senders.max(1)) as u32 }, None);
+                }
+            }
+        }
+    }
+
+    /// Whether another job may begin. One that `can_spare_one` partner of three or more does not wait for the slowest.
+    pub fn has_room(&self, links: &Links, window: usize, can_spare_one: bool) -> bool {
+        let (mut heeded, mut owed, mut overdrawn) = (0, 0, 0);
+        for lane in self.lanes.values().filter(|it| it.is_heeded(links)) {
+            heeded += 1;
+            // What a slow partner has yet to read has left our own line.
+            owed += lane.owed.min(lane.credit).max(lane.queued_bytes);
+            overdrawn += usize::from(lane.owed >= lane.credit);
+        }
+        owed < window && overdrawn <= usize::from(can_spare_one && heeded >= 3)
+    }
+
+    /// Hands the link as many bundles as it can soon send.
+    pub fn send(&mut self, now: Time, links: &mut Links) {
+        self.wake = None;
+        if self.lanes.is_empty() {
+            self.delay = Duration::ZERO;
+            return;
+        }
+        let mut room = bytes_in(links, HANDED_AHEAD).max(BUNDLE_BYTES).saturating_sub(links.backlog(CLASS));
+        // Behind a long view, one bundle at a time takes its place in the line.
+        if room == 0 && self.lanes.values().all(|it| it.sent.is_empty()) {
+            room = 1;
+        }
+        while let Some(peer) = self.next_to_send() {
+            if room == 0 {
+                self.wake = Some(now + HANDED_AHEAD / 3);
+                break;
+            }
+            (self.serial, self.last_served) = (self.serial + 1, Some(peer));
+            let lane = self.lanes.get_mut(&peer).expect("it has just been found");
+            let head = encode(&Message::Bundle(lane.seal(now, self.serial)));
+            room = room.saturating_sub(head.len());
+            links.send(now, &lane.to, CLASS, head, Blob::default());
+        }
+        let heeded = self.lanes.values().filter(|it| it.is_heeded(links));
+        self.delay = heeded.map(|it| it.delay(now)).max().unwrap_or_default();
+    }
+
+    fn next_to_send(&self) -> Option<PeerId> {
+        let waiting = || self.lanes.iter().filter(|(_, lane)| !lane.queue.is_empty()).map(|(&peer, _)| peer);
+        waiting().find(|&peer| Some(peer) > self.last_served).or_else(|| waiting().next())
+    }
+
+    /// For each round of chores.
+    pub fn expire(&mut self, now: Time) {
+        for lane in self.lanes.values_mut() {
+            while let Some(sent) = lane.sent.pop_front_if(|it| now - it.left_at >= CREDIT_EXPIRES) {
+                (lane.owed, lane.is_silent) = (lane.owed - sent.bytes, true);
+                lane.took.1 = now;
+            }
+        }
+        let is_in_use =
+            |it: &Lane| it.owed > 0 || !it.queue.is_empty() || it.is_sending_to_us(now) || now - it.took.1 < RECENT;
+        self.lanes.retain(|peer, lane| is_in_use(lane) || self.unwritten.iter().any(|it| it.1 == *peer));
+    }
+
+    /// What the lanes add to an exchange of the replica that is being driven.
+    pub fn delay(&self) -> Duration {
+        if self.manner.is_bundled { self.delay } else { Duration::ZERO }
+    }
+
+    pub fn wake(&self) -> Time {
+        self.wake.unwrap_or(Time::NEVER)
+    }
+}
+
+fn bytes_in(links: &Links, span: Duration) -> usize {
+    links.cautious_kbit() as usize * span.as_millis() as usize / 8
+}
+
+impl super::Net {
+    /// How many bytes all partners together may owe, and how many they may have us owe.
+    pub fn upkeep_window(&self) -> usize {
+        bytes_in(&self.links, WINDOW + self.slowness()).clamp(2 * CREDIT.0, CREDIT.1)
+    }
+
+    /// Sends a message of `group`'s in a bundle, and as a brief if it can be one.
+    pub fn bundle(&mut self, to: &Contact, cell: CellId, group: &group::Group, message: group::Message) {
+        let Some(brief) = group.abbreviate(&message) else { return self.send(to, Message::Group(cell, message)) };
+        tracing::trace!(to = ?to.id, %cell, ?message, "send");
+        self.sent += 1;
+        self.bundles.push(self.now, to, Item::Brief(cell, Box::new(brief)), Some(Box::new(message)));
+    }
+}
