@@ -89,11 +89,10 @@ mod tests {
     }
 
     /// The rebooted member on the peer with `key`, among three whose seats begin at `first_seat`.
-    fn member(key: u8, first_seat: u64, state: &'static [u8]) -> Group {
+    fn member(key: u8, first_seat: u64) -> Group {
         let seat = |key: u8| MemberId(first_seat + u64::from(key));
         let voters = [0, 1, 2].map(|key| (seat(key), Contact::new(identity(key).id(), ([127, 0, 0, key], 1).into())));
-        let log =
-            LogSnapshot::first(Configuration::of_voters(&voters), Bytes::from_static(state), ChunkList::default());
+        let log = LogSnapshot::first(Configuration::of_voters(&voters), Bytes::new(), ChunkList::default());
         let signer = Signer::new(identity(key).into(), Hash([0; 32]), CellId(0));
         Group::fill(Time(0), seat(key), log, false, signer, Rng::with_seed(1), Planted::default()).unwrap()
     }
@@ -101,15 +100,16 @@ mod tests {
     #[test]
     fn a_brief_gives_the_very_message_or_nothing() {
         const SEATS: u64 = 1 << 60;
-        let sender = member(0, SEATS, b"a cell");
+        let sender = member(0, SEATS);
         let message = sender.envelope(MemberId(SEATS + 1), sender.epoch(), sender.vouch());
         let brief = sender.abbreviate(&message).unwrap();
         assert!(encoded_len(&brief) < encoded_len(&message) / 2);
         let read = |receiver: Group, from| receiver.expand(identity(from).id(), brief.clone());
-        assert_eq!(read(member(1, SEATS, b"a cell"), 0), Some(message));
-        assert_eq!(read(member(1, SEATS, b"a cell"), 2), None, "another sender");
-        assert_eq!(read(member(2, SEATS, b"a cell"), 0), None, "another receiver");
-        assert_eq!(read(member(1, SEATS + 9, b"a cell"), 0), None, "other seats");
-        assert_eq!(read(member(1, SEATS, b"another"), 0), None, "another history");
+        assert_eq!(read(member(1, SEATS), 0), Some(message.clone()));
+        assert_eq!(read(member(1, SEATS), 2), None, "another sender");
+        assert_eq!(read(member(2, SEATS), 0), None, "another receiver");
+        assert_eq!(read(member(1, SEATS + 9), 0), None, "other seats");
+        let forked = sender.abbreviate(&Message { anchor: LogAnchor::forged(), ..message }).unwrap();
+        assert_eq!(member(1, SEATS).expand(identity(0).id(), forked), None, "another history");
     }
 }

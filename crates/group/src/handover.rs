@@ -146,6 +146,10 @@ impl Group {
     }
 
     pub(crate) fn signature_of_handover(&self, message: &Message) -> Option<Signature> {
+        // The other of two guards against no liar, and would not read it.
+        if self.config().voters().count() <= 2 {
+            return None;
+        }
         let about = match message.body {
             Body::HandOver { successor, .. } => (message.epoch.next(), successor),
             Body::RequestVote { pre_vote: false, .. } => (message.epoch, self.me),
@@ -194,7 +198,8 @@ impl Group {
             || !has_last
             || !self.node.is_follower()
             || self.is_suspended
-            || self.had_better_wait(peers)
+            // Nobody else is to stand first in a newborn group, and a traveller waits for it.
+            || last > Index(1) && self.had_better_wait(peers)
         {
             return;
         }

@@ -110,6 +110,10 @@ pub trait Liveness {
     fn may_begin(&self) -> bool {
         true
     }
+    /// Whether nobody waits for the cell, and many others share the line. Bytes then count for more than time.
+    fn is_at_leisure(&self) -> bool {
+        false
+    }
     /// Whether something as long as a snapshot still waits for this peer's own uplink, on its way to `peer`.
     fn is_copying_to(&self, _peer: PeerId) -> bool {
         false

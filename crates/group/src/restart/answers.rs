@@ -66,6 +66,17 @@ impl Group {
                 && peers.standing(voter.contact.id) != Standing::Down
                 && confirmation.answers.iter().all(|answer| answer.member != voter.id || !still_counts(answer))
         });
+        let is_first_round = !std::mem::replace(&mut confirmation.has_asked, true);
+        if is_first_round
+            && peers.is_at_leisure()
+            && confirmation.doubt == Doubt::Unproven
+            && configs.len() == 1
+            && !asks_learners
+        {
+            // No more than are needed. Each member begins with the seat after its own, so that all answer as often.
+            unanswered.sort_by_key(|voter| (voter.id < me, voter.id));
+            unanswered.truncate(configs[0].majority());
+        }
         for voter in unanswered {
             self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), self.confirm())));
         }

@@ -56,6 +56,7 @@ pub(crate) struct Confirmation {
     pub since: Time,
     pub wake: Time,
     answers: Vec<Answer>,
+    has_asked: bool,
     /// Whose log we have asked for, and until when.
     fetching: Option<(MemberId, Time)>,
     doubt: Doubt,
@@ -149,6 +150,7 @@ impl Group {
             since,
             wake: now,
             answers: Vec::new(),
+            has_asked: false,
             fetching: None,
             doubt: Doubt::Unproven,
             has_word: false,

@@ -125,6 +125,11 @@ fn worlds_of_hundreds_of_cells_recover_on_thin_lines() {
     assert!(failures.is_empty(), "{failures:?}");
 }
 
+#[test]
+fn so_do_those_whose_friends_quit_together_on_uneven_lines() {
+    assert_all_pass(Twist::Goodbyes, 0, 4);
+}
+
 /// Known issue 607.
 const LEFT_SHORT: u64 = 41_000_000_003;
 

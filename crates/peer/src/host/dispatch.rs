@@ -58,6 +58,7 @@ impl Host {
             _ if self.returned_seat(env, from, cell, &message).is_some() => true,
             _ => {
                 self.seats.renew(env.net.now, cell, member);
+                self.seats.keep_if_early(cell, from, &message);
                 self.stir_sleeping(Some(cell), from.id);
                 if self.can_be_woken(cell, member) {
                     let answer = message.answer_asleep().filter(|_| !env.net.is_backed_up());

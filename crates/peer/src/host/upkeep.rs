@@ -18,7 +18,7 @@ use wire::{CellId, Epoch, Hash, Index, PeerId, Time};
 use super::Host;
 use super::replica::Replica;
 use crate::env::Env;
-use crate::net::{Manner, Net};
+use crate::net::{Manner, Net, Peers};
 use crate::sizes::GROUP_SIZE;
 
 /// A line carries the elections of one cell for every so many kbit/s before any times out. A peer with no more needs no queue.
@@ -27,6 +27,8 @@ const KBIT_A_CELL: u32 = 20;
 const FEW_CELLS: (usize, usize) = (64, 512);
 /// About what a job sends to each member, where that has first to be written.
 const STEP_BYTES: usize = 150;
+/// So many jobs are looked at for one whose members have credit.
+const LOOK_AHEAD: usize = 16;
 /// Whoever waits for a cell asks again sooner.
 const WANTED_FOR: Duration = Duration::from_secs(10);
 /// An exchange has ended by then.
@@ -136,7 +138,13 @@ impl Upkeep {
         } else if self.serving == Some(replica.cell) {
             Manner { is_bundled: true, begins_nothing: false }
         } else if self.is_behind() || are_many(net, replicas) {
-            Manner { is_bundled: by_bundle != Some(false) || replica.controller.is_some(), begins_nothing: true }
+            // A coordinator's answer goes to all members, and one of them may have too few cells to speak in bundles.
+            let is_prompt = if replica.controller.is_some() {
+                now < replica.pacing.hurried_until
+            } else {
+                by_bundle == Some(false)
+            };
+            Manner { is_bundled: !is_prompt, begins_nothing: true }
         } else {
             Manner { is_bundled: by_bundle == Some(true), begins_nothing: false }
         };
@@ -190,9 +198,11 @@ impl Upkeep {
 }
 
 pub(super) fn is_awaited(replica: &Replica, now: Time) -> bool {
+    let Replica { group, pacing, .. } = replica;
+    let is_voter = || group.config().get(group.me()).is_some_and(|me| me.voter);
     replica.crowd() > 0
-        || now < replica.pacing.hurried_until
-        || replica.pacing.is_wanted(now) && replica.group.coordinator().is_none()
+        || now < pacing.hurried_until && !group.is_established()
+        || pacing.is_wanted(now) && group.coordinator().is_none() && is_voter()
         || replica.coordinator().is_some_and(|it| !it.is_idle())
 }
 
@@ -210,14 +220,11 @@ fn urgency(net: &Net, group: &Group) -> Urgency {
     }
 }
 
-/// Among few, any partner may have to answer for nearly every cell, so its line counts like our own.
+/// Friends share every cell, so each piece of news concerns them all, and one friend's line says nothing of the others'.
 fn are_many(net: &Net, replicas: usize) -> bool {
-    let thinnest = || {
-        let partners = net.links.partners().take_while(|_| net.overlay.len() < 2 * GROUP_SIZE);
-        let lines = partners.filter(|it| net.standing(it.id) != Standing::Down).map(|it| net.vitals(it.id).uplink_kbit);
-        lines.filter(|&kbit| kbit > 0).fold(net.links.cautious_kbit(), u32::min)
-    };
-    replicas > FEW_CELLS.0 && replicas > FEW_CELLS.1.min((thinnest() / KBIT_A_CELL) as usize)
+    let is_among_few = net.overlay.len() < 2 * GROUP_SIZE;
+    let carried = if is_among_few { 0 } else { (net.links.cautious_kbit() / KBIT_A_CELL) as usize };
+    replicas > carried.clamp(FEW_CELLS.0, FEW_CELLS.1)
 }
 
 impl Host {
@@ -231,19 +238,33 @@ impl Host {
     pub(super) fn do_upkeep(&mut self, env: &mut Env) {
         let (now, window) = (env.net.now, env.net.upkeep_window());
         env.net.bundles.follow_disk(now, window, env.disk.latest(), env.disk.durable());
-        while let Some(&(urgency, _, cell)) = self.upkeep.jobs.first() {
-            // A leaver's jobs are for the very partner that may be the slowest.
-            let can_spare_one = urgency == Urgency::Shed && env.net.goodbye.is_none();
-            if !env.net.bundles.has_room(&env.net.links, window, can_spare_one) {
-                // A better coordinator for an empty cell is the least of what waits.
-                env.empty_handover_at = env.empty_handover_at.max(now + ANSWERS_FOR);
-                break;
-            }
-            self.upkeep.jobs.pop_first();
+        while let Some(job @ (.., cell)) = self.next_job(&env.net, window) {
+            self.upkeep.jobs.remove(&job);
             self.do_job(env, cell);
         }
+        if self.upkeep.is_behind() {
+            // A better coordinator for an empty cell is the least of what waits.
+            env.empty_handover_at = env.empty_handover_at.max(now + ANSWERS_FOR);
+        }
         env.net.bundles.follow_disk(now, window, env.disk.latest(), env.disk.durable());
-        env.net.bundles.send(now, &mut env.net.links);
+        let is_busy = self.upkeep.jobs.first().is_some_and(|&(urgency, ..)| urgency < Urgency::Routine);
+        env.net.bundles.send(now, &mut env.net.links, is_busy);
+    }
+
+    fn next_job(&self, net: &Net, window: usize) -> Option<Job> {
+        let can_begin = |&(urgency, _, cell): &Job| {
+            let Some(Replica { group, .. }) = self.replicas.get(&cell).map(Box::as_ref) else { return true };
+            // A leaver's jobs are for the very partner that may be the slowest.
+            let is_repair = matches!(urgency, Urgency::Shed | Urgency::Tend) && net.goodbye.is_none();
+            let can_spare_one = is_repair && group.voters_up(&Peers { net, crowd: 0 }) > group.config().majority();
+            let members = group.config().members.iter().map(|it| it.contact.id);
+            net.bundles.has_credit(&net.links, members, can_spare_one)
+                && (urgency != Urgency::Elect || !net.bundles.is_any_partner_busy(net.now))
+        };
+        if !self.upkeep.is_behind() || !net.bundles.has_room(&net.links, window) {
+            return None;
+        }
+        self.upkeep.jobs.iter().copied().take(LOOK_AHEAD).find(can_begin)
     }
 
     fn do_job(&mut self, env: &mut Env, cell: CellId) {

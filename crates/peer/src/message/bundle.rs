@@ -8,6 +8,8 @@ use super::{Message, OfferTalk, SeatTalk, VettingTalk};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Bundle {
     pub serial: u64,
+    /// The sender has urgent jobs waiting, so elect no coordinator that nobody needs.
+    pub is_busy: bool,
     pub items: Vec<Item>,
 }
 

@@ -4,14 +4,16 @@
 //! The receiver says [`Done`](Item::Done) once it has read a bundle and written what came of it, behind its answers. So that
 //! word waits for both lines, the receiver's processor and its disk, just as the answers do.
 //!
-//! Until then the bundle's bytes are *owed*. No job [begins](Bundles::has_room) while a partner owes more than the *credit* that
-//! it has granted, or all together owe more than our own line carries in a moment. Answers need no credit, so nothing can deadlock.
-//! A partner that says nothing for long is passed over.
+//! Until then the bundle's bytes are *owed*. No job [begins](Bundles::has_credit) while one of its members owes more than its
+//! *credit*, or all partners together owe more than our own line carries in a moment. Credit is at most what the receiver has
+//! granted. Within that it grows while `Done` comes soon and shrinks while it is late, since a short question may have a long answer.
+//!
+//! Answers need no credit, so nothing can deadlock. A partner that says nothing for long is passed over.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use link::{Class, Health, Links};
+use link::{Class, Condition, Health, Links};
 use wire::{Blob, CellId, Contact, PeerId, Time, encode, encoded_len};
 
 use crate::message::{Bundle, Item, Message};
@@ -20,13 +22,22 @@ use crate::message::{Bundle, Item, Message};
 pub(super) const CLASS: Class = Class::View;
 /// So much of the uplink may be owed: a round trip and two syncs, and enough of a queue to keep the line busy.
 const WINDOW: Duration = Duration::from_millis(300);
-/// The least is also a partner's credit until it has named one. Past the most, processors are the limit.
-const CREDIT: (usize, usize) = (2 << 10, 256 << 10);
+/// A `Done` that takes longer, beside the partner's slowness, has waited in a queue.
+const ON_TIME: Duration = Duration::from_millis(400);
+/// A packet's worth of jobs may always be under way, however many answers are. Less would only make the packets emptier.
+const LEAST_CREDIT: usize = WORTH_A_PACKET;
+const FIRST_CREDIT: usize = 2 << 10;
+/// Past this, processors are the limit.
+const MOST_CREDIT: usize = 256 << 10;
+/// What a member may owe beyond its credit, if the job is urgent and can do without it.
+const OVERDRAFT: usize = 64 << 10;
 /// The link is handed only so much ahead, since a player's view would wait behind it.
 const HANDED_AHEAD: Duration = Duration::from_millis(30);
 const BUNDLE_BYTES: usize = 3 << 10;
-/// Counted from when a bundle has left.
-const CREDIT_EXPIRES: Duration = Duration::from_secs(5);
+/// While a bundle is unanswered, the next waits until it would fill a packet. A busy receiver thus gets fewer and fuller ones.
+const WORTH_A_PACKET: usize = 1000;
+/// Counted from when a bundle has left: for a partner that sends nothing, and for one that does.
+const CREDIT_EXPIRES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(30));
 /// A partner shares in our credit for so long after its last bundle, and its last delay counts for so long.
 const RECENT: Duration = Duration::from_secs(2);
 /// Of all lanes together. A message beyond it is lost, and repeated by whoever needs it.
@@ -61,11 +72,16 @@ struct Lane {
     sent: VecDeque<Sent>,
     /// Of messages that are queued, sent, or expected once the disk has written.
     owed: usize,
+    /// The part of that which jobs have begun, and which has yet to leave or be answered.
+    begun: usize,
     credit: usize,
     /// Its credit has expired, and it has not spoken since.
     is_silent: bool,
-    /// When its last message came.
+    /// When its last bundle came, and the last that had messages.
+    spoke_at: Time,
     heard_at: Option<Time>,
+    /// By that bundle, it has urgent jobs waiting.
+    is_busy: bool,
     /// How long its last `Done` took, and when that came.
     took: (Duration, Time),
 }
@@ -75,12 +91,15 @@ struct Queued {
     /// In case the item is a brief that turns out to be unclear.
     whole: Option<Box<group::Message>>,
     bytes: usize,
+    is_of_a_job: bool,
     since: Time,
 }
 
 struct Sent {
     serial: u64,
     bytes: usize,
+    /// Those of them that jobs have begun.
+    begun: usize,
     /// When its first item was queued.
     since: Time,
     left_at: Time,
@@ -91,27 +110,54 @@ enum Unwritten {
     /// We have read this bundle of theirs.
     Read(u64),
     /// They have answered so many bytes, or a job has yet to send about so many. Its next step may be waiting for the disk.
-    Owed(usize),
+    Owed { bytes: usize, begun: usize },
 }
 
 impl Lane {
     fn new(to: Contact) -> Self {
-        let (queue, queued_bytes, sent, owed, is_silent, heard_at, took) = Default::default();
-        Self { to, queue, queued_bytes, sent, owed, credit: CREDIT.0, is_silent, heard_at, took }
+        let (queue, queued_bytes, sent, owed, is_silent, spoke_at, heard_at, is_busy, took) = Default::default();
+        Self {
+            to,
+            queue,
+            queued_bytes,
+            sent,
+            owed,
+            begun: 0,
+            credit: FIRST_CREDIT,
+            is_silent,
+            spoke_at,
+            heard_at,
+            is_busy,
+            took,
+        }
     }
 
-    fn push(&mut self, now: Time, item: Item, whole: Option<Box<group::Message>>) {
+    fn settle(&mut self, bytes: usize, begun: usize) {
+        (self.owed, self.begun) = (self.owed - bytes, self.begun - begun);
+    }
+
+    fn is_ready(&self) -> bool {
+        let has_receipt = || self.queue.iter().any(|it| !it.item.is_message());
+        !self.queue.is_empty()
+            && (self.sent.is_empty() || self.is_silent || self.queued_bytes >= WORTH_A_PACKET || has_receipt())
+    }
+
+    fn push(&mut self, now: Time, item: Item, whole: Option<Box<group::Message>>, is_of_a_job: bool) {
         let bytes = encoded_len(&item);
+        self.begun += if is_of_a_job { bytes } else { 0 };
         self.queued_bytes += bytes;
         self.owed += if item.is_message() { bytes } else { 0 };
-        self.queue.push_back(Queued { item, whole, bytes, since: now });
+        self.queue.push_back(Queued { item, whole, bytes, is_of_a_job, since: now });
     }
 
-    fn seal(&mut self, now: Time, serial: u64) -> Bundle {
-        let mut sent = Sent { serial, bytes: 0, since: now, left_at: now, briefs: Vec::new() };
+    fn seal(&mut self, now: Time, serial: u64, is_busy: bool) -> Bundle {
+        let mut sent = Sent { serial, bytes: 0, begun: 0, since: now, left_at: now, briefs: Vec::new() };
         let (mut items, mut length) = (Vec::new(), 0);
-        while let Some(Queued { item, whole, bytes, since }) = self.queue.pop_front_if(|_| length < BUNDLE_BYTES) {
+        while let Some(Queued { item, whole, bytes, is_of_a_job, since }) =
+            self.queue.pop_front_if(|_| length < BUNDLE_BYTES)
+        {
             length += bytes;
+            sent.begun += if is_of_a_job { bytes } else { 0 };
             if item.is_message() {
                 (sent.bytes, sent.since) = (sent.bytes + bytes, sent.since.min(since));
             }
@@ -124,11 +170,12 @@ impl Lane {
         if sent.bytes > 0 {
             self.sent.push_back(sent);
         }
-        Bundle { serial, items }
+        Bundle { serial, is_busy, items }
     }
 
     fn is_heeded(&self, links: &Links) -> bool {
-        !self.is_silent && links.health(self.to.id) != Health::Down
+        let (health, condition) = links.state(self.to.id);
+        !self.is_silent && health != Health::Down && condition != Condition::Sick
     }
 
     fn delay(&self, now: Time) -> Duration {
@@ -150,17 +197,18 @@ impl Bundles {
     }
 
     pub(super) fn push(&mut self, now: Time, to: &Contact, item: Item, whole: Option<Box<group::Message>>) {
-        let lanes = self.lanes.len().max(1);
+        let (lanes, is_of_a_job) = (self.lanes.len().max(1), item.is_message() && !self.manner.begins_nothing);
         let lane = self.lane(to);
         if lane.queued_bytes < MAX_QUEUED / lanes {
-            lane.push(now, item, whole);
+            lane.push(now, item, whole, is_of_a_job);
         }
     }
 
     /// A job will send about so much once the disk has written.
     pub fn expect(&mut self, to: &Contact, bytes: usize) {
-        self.lane(to).owed += bytes;
-        self.unwritten.push_back((None, to.id, Unwritten::Owed(bytes)));
+        let lane = self.lane(to);
+        (lane.owed, lane.begun) = (lane.owed + bytes, lane.begun + bytes);
+        self.unwritten.push_back((None, to.id, Unwritten::Owed { bytes, begun: bytes }));
     }
 
     pub fn note_read(&mut self, now: Time, from: &Contact, serial: u64, unclear: Vec<Item>) {
@@ -180,23 +228,35 @@ impl Bundles {
             && let Some(at) = sent.briefs.iter().position(|it| it.0 == place)
         {
             let (_, cell, whole) = sent.briefs.swap_remove(at);
-            lane.push(now, Item::Whole(encode(&Message::Group(cell, *whole))), None);
+            lane.push(now, Item::Whole(encode(&Message::Group(cell, *whole))), None, false);
         }
     }
 
-    pub fn on_done(&mut self, now: Time, from: PeerId, serial: u64, credit: u32) {
+    pub fn on_bundle(&mut self, now: Time, from: &Contact, is_busy: bool) {
+        let lane = self.lane(from);
+        (lane.spoke_at, lane.is_busy) = (now, is_busy);
+    }
+
+    pub fn on_done(&mut self, now: Time, from: PeerId, serial: u64, granted: u32, slowness: Duration) {
         let Some(lane) = self.lanes.get_mut(&from) else { return };
-        (lane.credit, lane.is_silent) = ((credit as usize).clamp(CREDIT.0, CREDIT.1), false);
+        let (mut credit, most_gain) = (lane.credit as f32, if 2 * lane.owed >= lane.credit { 1.0 } else { 0.0 });
         while let Some(sent) = lane.sent.pop_front_if(|it| it.serial <= serial) {
             lane.took = (now - sent.since, now);
-            self.unwritten.push_back((None, from, Unwritten::Owed(sent.bytes)));
+            let earliness = 1.0 - (now - sent.left_at).saturating_sub(slowness).div_duration_f32(ON_TIME);
+            credit += sent.bytes as f32 * earliness.clamp(-0.5, most_gain);
+            self.unwritten.push_back((None, from, Unwritten::Owed { bytes: sent.bytes, begun: sent.begun }));
         }
+        lane.credit = (credit as usize).min(granted as usize).clamp(LEAST_CREDIT, MOST_CREDIT);
+        lane.is_silent = false;
+        tracing::trace!(?from, lane.credit, granted, lane.owed, took = ?lane.took.0, "credit");
     }
 
     /// Whatever it was sent is lost.
     pub fn on_reset(&mut self, peer: PeerId) {
         if let Some(lane) = self.lanes.get_mut(&peer) {
-            lane.owed -= lane.sent.drain(..).map(|it| it.bytes).sum::<usize>();
+            while let Some(sent) = lane.sent.pop_front() {
+                lane.settle(sent.bytes, sent.begun);
+            }
             lane.is_silent = false;
         }
     }
@@ -210,30 +270,38 @@ impl Bundles {
             let senders = self.lanes.values().filter(|it| it.is_sending_to_us(now)).count();
             let Some(lane) = self.lanes.get_mut(&peer) else { continue };
             match unwritten {
-                Unwritten::Owed(bytes) => lane.owed -= bytes,
+                Unwritten::Owed { bytes, begun } => lane.settle(bytes, begun),
                 Unwritten::Read(serial) => {
                     let superseded = lane.queue.pop_back_if(|it| matches!(it.item, Item::Done { .. }));
                     lane.queued_bytes -= superseded.map_or(0, |it| it.bytes);
-                    lane.push(now, Item::Done { serial, credit: (window / senders.max(1)) as u32 }, None);
+                    lane.push(now, Item::Done { serial, credit: (window / senders.max(1)) as u32 }, None, false);
                 }
             }
         }
     }
 
-    /// Whether another job may begin. One that `can_spare_one` partner of three or more does not wait for the slowest.
-    pub fn has_room(&self, links: &Links, window: usize, can_spare_one: bool) -> bool {
-        let (mut heeded, mut owed, mut overdrawn) = (0, 0, 0);
-        for lane in self.lanes.values().filter(|it| it.is_heeded(links)) {
-            heeded += 1;
-            // What a slow partner has yet to read has left our own line.
-            owed += lane.owed.min(lane.credit).max(lane.queued_bytes);
-            overdrawn += usize::from(lane.owed >= lane.credit);
-        }
-        owed < window && overdrawn <= usize::from(can_spare_one && heeded >= 3)
+    /// Whether our own line can take another job.
+    pub fn has_room(&self, links: &Links, window: usize) -> bool {
+        // What a slow partner has yet to read has left our line.
+        let on_our_line = |lane: &Lane| lane.owed.min(lane.credit).max(lane.queued_bytes);
+        let heeded = || self.lanes.values().filter(|it| it.is_heeded(links));
+        heeded().map(on_our_line).sum::<usize>() < window || heeded().all(|it| it.begun < LEAST_CREDIT)
     }
 
-    /// Hands the link as many bundles as it can soon send.
-    pub fn send(&mut self, now: Time, links: &mut Links) {
+    /// Whether all of `members` can, or all but one if the job `can_spare_one`.
+    pub fn has_credit(&self, links: &Links, members: impl Iterator<Item = PeerId>, can_spare_one: bool) -> bool {
+        let lanes = members.filter_map(|it| self.lanes.get(&it));
+        let mut overdrawn = lanes.filter(|it| it.owed >= it.credit && it.begun >= LEAST_CREDIT && it.is_heeded(links));
+        overdrawn.next().is_none_or(|it| can_spare_one && it.owed < it.credit + OVERDRAFT && overdrawn.next().is_none())
+    }
+
+    /// Whether a partner has urgent jobs waiting, which need our line too.
+    pub fn is_any_partner_busy(&self, now: Time) -> bool {
+        self.lanes.values().any(|it| it.is_busy && now - it.spoke_at < RECENT)
+    }
+
+    /// Hands the link as many bundles as it can soon send. This peer `is_busy` if it has urgent jobs waiting.
+    pub fn send(&mut self, now: Time, links: &mut Links, is_busy: bool) {
         self.wake = None;
         if self.lanes.is_empty() {
             self.delay = Duration::ZERO;
@@ -251,7 +319,7 @@ impl Bundles {
             }
             (self.serial, self.last_served) = (self.serial + 1, Some(peer));
             let lane = self.lanes.get_mut(&peer).expect("it has just been found");
-            let head = encode(&Message::Bundle(lane.seal(now, self.serial)));
+            let head = encode(&Message::Bundle(lane.seal(now, self.serial, is_busy)));
             room = room.saturating_sub(head.len());
             links.send(now, &lane.to, CLASS, head, Blob::default());
         }
@@ -260,16 +328,18 @@ impl Bundles {
     }
 
     fn next_to_send(&self) -> Option<PeerId> {
-        let waiting = || self.lanes.iter().filter(|(_, lane)| !lane.queue.is_empty()).map(|(&peer, _)| peer);
+        let waiting = || self.lanes.iter().filter(|(_, lane)| lane.is_ready()).map(|(&peer, _)| peer);
         waiting().find(|&peer| Some(peer) > self.last_served).or_else(|| waiting().next())
     }
 
     /// For each round of chores.
-    pub fn expire(&mut self, now: Time) {
+    pub fn expire(&mut self, now: Time, links: &Links) {
         for lane in self.lanes.values_mut() {
-            while let Some(sent) = lane.sent.pop_front_if(|it| now - it.left_at >= CREDIT_EXPIRES) {
-                (lane.owed, lane.is_silent) = (lane.owed - sent.bytes, true);
-                lane.took.1 = now;
+            let is_mute = now - lane.spoke_at >= CREDIT_EXPIRES.0 + links.lateness(now, lane.to.id);
+            let patience = if is_mute { CREDIT_EXPIRES.0 } else { CREDIT_EXPIRES.1 };
+            while let Some(sent) = lane.sent.pop_front_if(|it| now - it.left_at >= patience) {
+                lane.settle(sent.bytes, sent.begun);
+                (lane.is_silent, lane.took.1) = (true, now);
             }
         }
         let is_in_use =
@@ -294,7 +364,7 @@ fn bytes_in(links: &Links, span: Duration) -> usize {
 impl super::Net {
     /// How many bytes all partners together may owe, and how many they may have us owe.
     pub fn upkeep_window(&self) -> usize {
-        bytes_in(&self.links, WINDOW + self.slowness()).clamp(2 * CREDIT.0, CREDIT.1)
+        bytes_in(&self.links, WINDOW + self.slowness()).clamp(2 * FIRST_CREDIT, MOST_CREDIT)
     }
 
     /// Sends a message of `group`'s in a bundle, and as a brief if it can be one.

@@ -491,6 +491,10 @@ impl Liveness for Peers<'_> {
         !self.net.bundles.manner.begins_nothing
     }
 
+    fn is_at_leisure(&self) -> bool {
+        self.net.bundles.manner.is_bundled
+    }
+
     fn is_copying_to(&self, peer: PeerId) -> bool {
         [Class::View, Class::Rescue].into_iter().any(|class| self.net.links.has_backlog_for(peer, class))
     }

@@ -7,17 +7,21 @@ use crate::message::{Bundle, Item, Message};
 use crate::net::Manner;
 
 impl Peer {
-    pub(super) fn on_bundle(&mut self, from: Contact, Bundle { serial, items }: Bundle) {
+    pub(super) fn on_bundle(&mut self, from: Contact, Bundle { serial, is_busy, items }: Bundle) {
         let net = &mut self.env.net;
         // A stranger gets no lane, and so no say in what we begin.
         let has_lane = net.lineages.is_admitted(from.id) || net.links.partners().any(|it| it.id == from.id);
+        let slowness = net.slowness_of(from.id) + net.links.lateness(net.now, from.id);
+        if has_lane {
+            net.bundles.on_bundle(net.now, &from, is_busy);
+        }
         let (needs_reply, mut unclear) = (items.iter().any(Item::is_message), Vec::new());
         for (place, item) in items.into_iter().enumerate() {
             let net = &mut self.env.net;
-            net.bundles.manner = Manner { is_bundled: has_lane, begins_nothing: false };
+            net.bundles.manner = Manner { is_bundled: has_lane, begins_nothing: true };
             let message = match item {
                 Item::Done { serial, credit } => {
-                    net.bundles.on_done(net.now, from.id, serial, credit);
+                    net.bundles.on_done(net.now, from.id, serial, credit, slowness);
                     None
                 }
                 Item::Unclear { serial, place } => {
@@ -43,7 +47,7 @@ impl Peer {
             net.bundles.note_read(net.now, &from, serial, unclear);
         } else if needs_reply && !net.is_backed_up() {
             unclear.push(Item::Done { serial, credit: 0 });
-            net.send(&from, Message::Bundle(Bundle { serial: 0, items: unclear }));
+            net.send(&from, Message::Bundle(Bundle { serial: 0, is_busy: false, items: unclear }));
         }
     }
 }

@@ -47,7 +47,7 @@ impl Peer {
         net.links.set_sync(disk.sync_time(net.now));
         self.rendezvous_peers.tend(net);
         self.gate.expire(net.now);
-        net.bundles.expire(net.now);
+        net.bundles.expire(net.now, &net.links);
         self.gossip.tend(net, disk);
         net.compare_orders();
         feeds.report_uplink(net, routes);

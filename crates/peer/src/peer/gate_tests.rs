@@ -69,7 +69,7 @@ fn every_kind() -> Vec<(String, Message)> {
                 let mut name: Vec<_> = words(&text).filter(|word| variants.contains(*word)).collect();
                 name.dedup();
                 name.truncate(match message {
-                    Message::Group(..) | Message::Overlay(_) => 1,
+                    Message::Group(..) | Message::Overlay(_) | Message::Bundle(_) => 1,
                     Message::Request(_, CellRequest::FromCell { .. } | CellRequest::Thaw(..))
                     | Message::Feed(_, FeedTalk::Word(_)) => 3,
                     _ => 2,

@@ -163,6 +163,10 @@ pub fn kinds_of(bytes: &[u8]) -> Option<(Vec<String>, usize)> {
     Some((kinds(&message), bytes.len() - rest.len()))
 }
 
+pub fn is_a_bundle(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Bundle(_)))
+}
+
 /// Whether a packet lets its receiver into a cell, or shows it any of the contents.
 pub fn shows_a_cell(head: &[u8]) -> bool {
     match message_in(head) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_sim::Sim;
+use driftmoor_sim::{Sim, Verdict};
 use peer::Rare;
 use stage::scenario::DiskFate;
 use stage::{Order, PeerNo};
@@ -40,6 +40,14 @@ fn settle(sim: &mut Sim, peers: &[PeerNo], seconds: u64) {
     println!("all have settled after {:.0?}", sim.now() - began);
 }
 
+/// An audit is answered only once the cell has committed an entry.
+#[track_caller]
+fn commits_within(sim: &mut Sim, seconds: u64, asker: PeerNo, cell: CellId) {
+    let asked = sim.now();
+    sim.audit_of(asker, cell);
+    assert!(sim.now() - asked <= secs(seconds), "cell {cell} took {:.1?}", sim.now() - asked);
+}
+
 fn all_reboot(cells: u32, mbit: f32) {
     let mut sim = explored(8, cells, mbit);
     let (friends, began) = (sim.all_but(&[]), sim.now());
@@ -48,7 +56,16 @@ fn all_reboot(cells: u32, mbit: f32) {
     friends.iter().for_each(|&player| sim.gets_through(30, player));
     println!("everybody has saved after {:.1?}", sim.now() - began);
     assert!(sim.now() - began < secs(30));
-    settle(&mut sim, &friends, 20 + (cells as f32 / 5.0 / mbit) as u64);
+    while friends
+        .iter()
+        .any(|&it| sim.peer(it).unwrap().status().hosted.iter().any(|it| it.role == api::Role::Unconfirmed))
+    {
+        assert!(sim.now() - began < secs(15 + (cells as f32 / 100.0 / mbit) as u64), "replicas are unconfirmed");
+        let cell = CellId(cells - 1 - (sim.now() - began).as_secs() as u32);
+        commits_within(&mut sim, 3, friends[1], cell);
+        sim.run_for(secs(1));
+    }
+    settle(&mut sim, &friends, 20 + (cells as f32 / 30.0 / mbit) as u64);
     sim.assert_promises_kept();
 }
 
@@ -71,7 +88,7 @@ fn the_death_of_the_busiest_coordinator_does_not_stop_play() {
     let busiest = sim.peers().max_by_key(led).unwrap();
     sim.crash(busiest, DiskFate::Kept);
     let others = sim.all_but(&[busiest]);
-    settle(&mut sim, &others, 220);
+    settle(&mut sim, &others, 90);
     sim.assert_promises_kept();
 }
 
@@ -163,7 +180,6 @@ fn so_do_seven_who_quit_together() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 483")]
 fn so_do_friends_who_quit_together_while_its_machine_is_busy() {
     let left_waiting = |seconds_apart| {
         let (mut sim, stayer) = (uneven(6, 216, 1.0), PeerNo(0));
@@ -182,7 +198,7 @@ fn so_do_friends_who_quit_together_while_its_machine_is_busy() {
         unsettled(&sim, &[stayer])
     };
     assert_eq!(left_waiting(5), 0, "the scene is not set");
-    assert_eq!(left_waiting(0), 0, "known issue 483: cells wait for the leavers");
+    assert_eq!(left_waiting(0), 0, "cells wait for the leavers");
 }
 
 fn friends_back_after_a_reboot() -> Sim {
@@ -203,12 +219,48 @@ fn friends_back_after_a_reboot() -> Sim {
 }
 
 #[test]
-#[should_panic(expected = "known issue 484: friends wait")]
 fn friends_who_come_back_to_a_host_on_a_thin_line_are_soon_in_play() {
     let mut sim = friends_back_after_a_reboot();
     sim.gets_through(15, PeerNo(0));
     let are_in_play = sim.run_until(secs(15), |sim| sim.peers().all(|player| sim.is_in_play(player)));
-    assert!(are_in_play, "known issue 484: friends wait");
+    assert!(are_in_play, "friends wait");
+}
+
+#[test]
+fn meanwhile_any_cell_that_is_asked_for_saves() {
+    let mut sim = friends_back_after_a_reboot();
+    for nth in 1..=25 {
+        commits_within(&mut sim, 5, PeerNo(0), CellId(nth * 173 % 448));
+        sim.run_for(secs(3));
+    }
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn one_of_two_hands_on_hundreds_of_votes_in_two_seconds_and_thousands_in_ten() {
+    for (cells, seconds) in [(300, 2), (3000, 10)] {
+        let (mut sim, stayer) = (explored(2, cells, 1.0), PeerNo(1));
+        settle(&mut sim, &[PeerNo(0), stayer], 60);
+        sim.run_for(secs(10));
+        sim.obey(Order::Terminate(PeerNo(0)));
+        sim.within(seconds, "the goodbye ends", |sim| !sim.is_running(PeerNo(0)));
+        assert_eq!(unsettled(&sim, &[stayer]), 0);
+    }
+}
+
+#[test]
+fn a_friend_who_reads_no_bundle_holds_up_the_others_only_for_seconds() {
+    let mut sim = explored(5, 200, 1.0);
+    let (friends, deaf) = (sim.all_but(&[]), PeerNo(4));
+    friends.iter().for_each(|&peer| sim.crash(peer, DiskFate::UnsyncedLost));
+    friends.iter().for_each(|&peer| sim.restart(peer));
+    sim.intercept(move |_, _, to, packet| match to == deaf && peer::hostile::is_a_bundle(&packet.head) {
+        true => Verdict::Drop,
+        false => Verdict::Pass,
+    });
+    sim.run_for(secs(30));
+    let hosted = sim.peer(PeerNo(0)).unwrap().status().hosted;
+    assert_eq!(hosted.iter().filter(|it| it.coordinator.is_none()).count(), 0);
 }
 
 #[test]

@@ -260,7 +260,7 @@ fn a_peer_that_wakes_has_not_just_seen_the_friends_who_left_while_it_slept() {
 #[test]
 fn cells_that_only_await_their_turn_are_said_to() {
     let mut sim = Sim::story(
-        "peers.online = 8\npeers.uplink_mbit = [[1.0, 0.5]]\nworld.cells_per_peer = 25\nworld.cell_kb = 1\nworld.view_kb = 0",
+        "peers.online = 8\npeers.uplink_mbit = [[1.0, 0.5]]\nworld.cells_per_peer = 100\nworld.cell_kb = 1\nworld.view_kb = 0",
     );
     sim.run_for(secs(25));
     sim.peers().for_each(|peer| sim.crash(peer, DiskFate::UnsyncedLost));

@@ -32,12 +32,14 @@ pub enum Twist {
     EarlierRules,
     /// Successors that are founded among the faults, without some friends.
     Successors,
+    /// Friends with hundreds of cells, on uneven lines, whose goodbyes overlap.
+    Goodbyes,
 }
 
 impl Twist {
-    pub const ALL: [Self; 8] = {
+    pub const ALL: [Self; 9] = {
         use Twist::*;
-        [Moderation, Sleepers, FarVoter, ManyCells, BusyCell, Races, EarlierRules, Successors]
+        [Moderation, Sleepers, FarVoter, ManyCells, BusyCell, Races, EarlierRules, Successors, Goodbyes]
     };
 
     /// The seed that lays this twist over a `plain` one.
@@ -62,6 +64,7 @@ impl Dice {
             Twist::Races => self.add_races(scenario),
             Twist::EarlierRules => self.add_earlier_rules(scenario),
             Twist::Successors => self.add_successors(scenario),
+            Twist::Goodbyes => self.add_goodbyes(scenario),
         }
         scenario.events.sort_by_key(|event| event.at);
     }
@@ -142,6 +145,20 @@ impl Dice {
         let who = Who { of: Pool::Peers, cell: None, amount: Amount::Share(self.one_of(&[0.5, 1.0, 1.0])) };
         let reboot = Kind::Crash { who, disk: DiskFate::UnsyncedLost };
         scenario.events.push(once(self.moment(), Some(self.span(100..=10_000)), reboot));
+    }
+
+    fn add_goodbyes(&mut self, scenario: &mut Scenario) {
+        let (cells, thin) = (f64::from(self.0.u32(100..=500)), self.one_of(&[0.2, 0.5, 0.9]));
+        (scenario.peers.online, scenario.players.actions_per_s) = (self.0.u32(3..=8), 0.2);
+        (scenario.world.start, scenario.world.cell_kb, scenario.world.view_kb) = (Start::Seeded, 1.0, 0.0);
+        scenario.world.cells_per_peer = cells / f64::from(scenario.peers.online);
+        (scenario.week, scenario.peers.uplink_mbit) = (None, vec![(thin, 1.0), (1.0 - thin, 10.0)]);
+        scenario.churn.grace = Span(4 * LONGEST_GOODBYE);
+        // Whoever stays on 1 Mbit/s gives seven others their votes back in about three cells a second.
+        scenario.settle.0 += Duration::from_secs((cells / 2.0) as u64);
+        let who = Who { of: Pool::Peers, cell: None, amount: Amount::Share(self.one_of(&[0.35, 0.5, 0.8])) };
+        let goodbyes = Kind::Logoff { who, over: self.span(1..=10_000), silent: Some(0.0) };
+        scenario.events.push(once(self.moment(), Some(self.span(10_000..=40_000)), goodbyes));
     }
 
     /// The faults wait, so that the load alone is judged first.

@@ -107,6 +107,11 @@ fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
         .filter(|it| net.standing(it.id) == Standing::Up && !net.is_unfit(it.id))
 }
 
+/// A friend who has just been handed hundreds of cells may miss a probe, and still be staying.
+fn has_suspect(net: &Net, group: &Group) -> bool {
+    group.config().members.iter().any(|it| net.links.state(it.contact.id) == (Health::Suspect, Condition::Well))
+}
+
 /// Whether somebody is copying the cell, or has done so and is not yet a member.
 fn has_recruit(Replica { controller, group, .. }: &Replica) -> bool {
     controller.as_ref().is_some_and(|controller| controller.members.recruiter.count() > 0 || group.is_admitting())
@@ -140,7 +145,8 @@ impl Host {
         self.untold().any(|it| !it.group.config().voters().all(has_quit))
             || self.replicas.values().any(|it| strands_a_pair(net, &it.group) || is_passing_to_the_last(net, &it.group))
             || self.voting().any(|replica @ Replica { cell, group, .. }| {
-                let has_successor = stayers(net, group).next().is_some() || has_recruit(replica);
+                let has_successor =
+                    stayers(net, group).next().is_some() || has_suspect(net, group) || has_recruit(replica);
                 group.has_majority_up(&Peers { net, crowd: 0 })
                     && match overlaps {
                         true => has_successor || is_dwindling(net, group) || neighbours(net, *cell).next().is_some(),

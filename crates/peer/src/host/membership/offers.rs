@@ -108,6 +108,9 @@ impl Host {
                         replica.group.begin_with(env.net.now, first);
                         replica.pacing.hurry(env.net.now);
                     }
+                    if let Some((candidate, request)) = self.seats.take_early(cell) {
+                        self.on_group(env, candidate, cell, request);
+                    }
                     self.drive(env);
                 }
                 // The parent forgets the founders once all have said so.

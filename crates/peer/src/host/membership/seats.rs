@@ -3,7 +3,7 @@
 //! A replica comes into being only by filling a seat, and a seat is filled only once. That is why a peer that has lost
 //! its disk can never be talked into being a member that it used to be. `lost_seats` has the one exception.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use group::Doubt;
@@ -33,6 +33,9 @@ const MAX_INVITED: usize = 256;
 /// The chunks that one peer's open invitations may name between them. Each is kept track of, here yet or not.
 const MAX_LISTED: usize = 2 * crate::cell::MAX_LISTED;
 
+/// How many early requests for votes are kept, and how long each may be.
+const MAX_EARLY: (usize, usize) = (32, 1 << 10);
+
 pub(crate) fn prepared_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.start }
 }
@@ -44,6 +47,8 @@ pub(in crate::host) struct Seats {
     /// On disk: a founder is a voter from the start. Nothing tells us that a birth came to nothing, and one that was
     /// committed needs its seats, so they stay until they are filled. That is ten bytes for each cell at most.
     prepared: BTreeMap<CellId, Prepared>,
+    /// Requests for the votes of prepared seats. A founder that was woken sooner may ask before the parent's word has come.
+    early: VecDeque<(CellId, Contact, group::Message)>,
 }
 
 struct Invited {
@@ -84,6 +89,22 @@ impl Seats {
     pub fn load(&mut self, env: &mut Env, cell: CellId, mut prepared: Prepared, doubt: Option<Doubt>) {
         prepared.set_doubt(env, cell, prepared.doubt.max(doubt));
         self.prepared.insert(cell, prepared);
+    }
+
+    pub fn keep_if_early(&mut self, cell: CellId, from: Contact, message: &group::Message) {
+        if self.prepared(cell) == Some(message.addressee())
+            && message.seeks_coordinator()
+            && wire::encoded_len(message) <= MAX_EARLY.1
+        {
+            self.early.retain(|it| it.0 != cell);
+            self.early.truncate(MAX_EARLY.0 - 1);
+            self.early.push_front((cell, from, message.clone()));
+        }
+    }
+
+    pub fn take_early(&mut self, cell: CellId) -> Option<(Contact, group::Message)> {
+        let (_, from, message) = self.early.remove(self.early.iter().position(|it| it.0 == cell)?)?;
+        Some((from, message))
     }
 
     pub fn copying(&self) -> impl Iterator<Item = CellId> {
