@@ -115,6 +115,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Cases that no design can mend](unavoidable.md)
 - [The arguments about liars and successors, read again](liars-arguments-read.md)
 - [Upgrading a world while it runs](upgrades.md)
+- [Upkeep of many idle cells: bundles and credit](upkeep.md)
 - [Whose queue is it?](uplink.md)
 - [The verdict](verdict.md)
 - [Refusing what this program cannot serve exactly](versions.md)

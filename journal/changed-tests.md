@@ -1086,3 +1086,11 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
   All are still played, and those for the old coordinator now go to the present one too.
 - `starved::a_crowd_does_not_bury_…` is expected to fail ([623](bug-623-a-starved-crowd-stays-behind.md)). It checks the promises before the shares.
 - Seed 41000000003 of the swarm's worlds with hundreds of cells passed before the merges, and now ends with six voters of seven in a cell. It is an expected failure of its own (607), with the same limits. With eight minutes of settling it recovers, so it is slow and not stuck. The cause is not traced.
+
+## Upkeep by credit
+
+| test | change | why |
+| --- | --- | --- |
+| `stalls::cells_that_only_await_their_turn_are_said_to` | 800 cells, in place of 200. Its assertion is the same. | With [bundles](upkeep.md), no cell of 200 still waited when it looked. |
+| `many_cells::after_all_have_rebooted_…`, `so_it_does_…` and `the_death_of_…` | Shorter limits, and a cell that is asked for must commit in 3 s. | Stricter only. |
+| The two expected failures of 483 and 484 in `many_cells` | Now ordinary tests. | They pass unchanged. |
