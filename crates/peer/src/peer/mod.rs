@@ -100,6 +100,7 @@ pub struct Peer {
     rounds: u32,
     saved_contacts: usize,
     saved_addresses: usize,
+    saved: chores::Saved,
     /// As the disk has it.
     was_hidden: bool,
     /// See [`Self::only_visit`].
@@ -189,10 +190,13 @@ impl Peer {
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
-            Input::ClientCame(client) => self.greet(client),
+            Input::ClientCame(client) => {
+                self.player.on_client(client);
+                self.greet(client);
+            }
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => {
-                self.player.forget(client);
+                self.player.forget(now, client);
                 self.inquiries.forget(client);
             }
             Input::Listening(addr) => {
@@ -209,8 +213,12 @@ impl Peer {
             Input::DiscoveredInAncestor(found) => {
                 self.announcer.iter_mut().for_each(|it| it.on_discovered(net, &found))
             }
-            Input::DhtRound { answered, sent } => {
-                self.dht = DhtUse { answers: Some(answered), sent: self.dht.sent.saturating_add(sent) }
+            Input::DhtRound { answered, stored, sent } => {
+                self.dht = DhtUse {
+                    answers: Some(answered),
+                    refuses: answered && !stored,
+                    sent: self.dht.sent.saturating_add(sent),
+                }
             }
             Input::Leave if self.course == Course::Running => {
                 self.course = Course::Leaving;
