@@ -1096,3 +1096,10 @@ No second reader yet.
 - `rolled_back_disks::no_word_opens_…` demanded that `vouch` be taken while the friend is cut off, and `old_folders::a_lone_voter_that_has_lost_one_saved_action_…` once he has left. That was K5. Both now demand the refusal. The second then expels him, and goes on as before.
 - The expected failure `forged_thaws::nor_if_one_of_those_keys_…` passed once the liar happened to hand the custodian over. It now demands no successor on any of four seeds.
 - `settled_custodian` waits for a coordinator that stays 60 s, where it was 30. A review of the root's place at 45 s handed it over, and two stories of `custodians::` found their scenes not set.
+## Upkeep by credit
+
+| test | change | why |
+| --- | --- | --- |
+| `stalls::cells_that_only_await_their_turn_are_said_to` | 800 cells, in place of 200. Its assertion is the same. | With [bundles](upkeep.md), no cell of 200 still waited when it looked. |
+| `many_cells::after_all_have_rebooted_…`, `so_it_does_…` and `the_death_of_…` | Shorter limits, and a cell that is asked for must commit in 3 s. | Stricter only. |
+| The two expected failures of 483 and 484 in `many_cells` | Now ordinary tests. | They pass unchanged. |

@@ -41,7 +41,7 @@ impl Host {
         let hosted = self.replicas.len();
         let (most, patience) = if self.found_well >= hosted { (AT_REST.0, hosted / AT_REST.1) } else { (hosted, 0) };
         for _ in 0..hosted.div_ceil(ROUNDS_A_TOUR).min(most) {
-            let is_behind = self.turns.is_behind();
+            let is_behind = self.upkeep.is_behind();
             let Some(replica) = self.after(self.toured).and_then(|cell| self.stir(cell)) else { break };
             replica.look_in(env, is_behind, patience as u32);
             let is_well = replica.group.coordinator().is_some() && !replica.is_awake();
@@ -66,6 +66,7 @@ impl Host {
                 replica.controller.is_some() && replica.group.config().voters().count() < GROUP_SIZE
             };
             self.touch_where(short, |replica| {
+                replica.pacing.has_news = true;
                 replica.controller.iter_mut().for_each(|controller| controller.members.recruiter.hurry(net.now))
             });
         }

@@ -61,6 +61,7 @@ impl Host {
             _ if self.returned_seat(env, from, cell, &message).is_some() => true,
             _ => {
                 self.seats.renew(env.net.now, cell, member);
+                self.seats.keep_if_early(cell, from, &message);
                 self.stir_sleeping(Some(cell), from.id);
                 if self.can_be_woken(cell, member) {
                     let answer = message.answer_asleep().filter(|_| !env.net.is_backed_up());
@@ -253,7 +254,7 @@ impl Host {
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
         self.make_way_for_a_twin(env, from.id, cell);
-        if self.turns.holds_back(cell) {
+        if self.replicas.get(&cell).is_some_and(|it| it.pacing.is_queued()) {
             self.touch(cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
         }
         if doubt && env.net.is_backed_up() {

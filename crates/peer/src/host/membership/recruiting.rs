@@ -136,13 +136,6 @@ impl Recruiter {
         self.fruitless = self.fruitless.min(1);
     }
 
-    /// Begins no search before then.
-    pub fn put_off(&mut self, until: Time) {
-        if let Search::NotBefore(time) = &mut self.search {
-            *time = until.max(*time);
-        }
-    }
-
     /// How many recruits are copying.
     pub fn count(&self) -> usize {
         self.recruits.len()
@@ -295,7 +288,7 @@ impl Recruiter {
             net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::PollCandidate { sample, ahead }));
         }
         let must_dial = net.is_large_world() && candidates.iter().any(|it| net.round_trips_to(&it.peer) > 1);
-        let until = net.now + CANDIDATE_POLL + net.overlay.patience() * u32::from(must_dial);
+        let until = net.now + CANDIDATE_POLL + net.bundles.delay() + net.overlay.patience() * u32::from(must_dial);
         self.search = Search::Polling { until, unanswered: candidates, willing: Vec::new() };
     }
 
