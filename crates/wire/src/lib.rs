@@ -29,6 +29,7 @@ mod secrets;
 mod signing_key;
 mod text;
 mod time;
+mod verifying;
 mod versions;
 mod world;
 

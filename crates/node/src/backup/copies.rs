@@ -33,8 +33,13 @@ const BYTES_A_SECOND: u32 = 25_000;
 const ASK_FOR_CLOCKS: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
+/// Where nothing is written, a round can only find a damaged copy. It is then put off by half a `ROUND` for so many cells.
+const CELLS_AN_IDLE_ROUND: usize = 8;
+
 enum Size {
     Small,
+    /// The peer has so many cells in its own log, and they are all that there are.
+    SmallAndHosted(usize),
     /// For now.
     Crowded,
     /// For good, since no avatar or cell is ever deleted.
@@ -77,12 +82,15 @@ pub struct Keeping {
 
 impl Keeping {
     /// On a thread of its own, since it reads the disk and replays logs. It ends with the peer.
-    pub fn start(self, replicas: Vec<Snapshot>) -> std::io::Result<()> {
+    pub fn start(self, mut replicas: Vec<Snapshot>) -> std::io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mail = self.mail.clone();
         let work = async move || {
+            let replicas = std::mem::take(&mut replicas);
             tokio::select! { () = self.run(replicas) => {}, () = self.count_events() => {}, () = self.mail.closed() => {} }
         };
-        std::thread::Builder::new().name("copies".into()).spawn(move || runtime.block_on(work())).map(drop)
+        let thread = std::thread::Builder::new().name("copies".into());
+        thread.spawn(move || mail::outlast_faults(&runtime, &mail, ROUND, work)).map(drop)
     }
 
     async fn run(&self, replicas: Vec<Snapshot>) {
@@ -91,14 +99,29 @@ impl Keeping {
         }
         sleep(ROUND / 2).await;
         loop {
-            let began = Instant::now();
+            let (began, log) = (Instant::now(), self.state_of_the_log());
             match self.round().await {
                 Ok(Size::Large) => return,
                 Ok(Size::Crowded) => self.wait_for_fewer().await,
+                Ok(Size::SmallAndHosted(cells)) => self.wait_for_a_write(log, cells / CELLS_AN_IDLE_ROUND).await,
                 Ok(Size::Small) => {}
                 Err(error) => tracing::debug!(%error, "the copies of the world are behind"),
             }
+            mail::report_fault(&self.mail).await;
             sleep(ROUND.saturating_sub(began.elapsed()).max(ROUND / 2)).await;
+        }
+    }
+
+    fn state_of_the_log(&self) -> Option<[u64; 3]> {
+        os::fingerprint(&self.folder.path().join(store::LOG_FILE)).ok()
+    }
+
+    async fn wait_for_a_write(&self, before: Option<[u64; 3]>, rounds: usize) {
+        for _ in 0..rounds {
+            if before.is_none() || self.state_of_the_log() != before {
+                return;
+            }
+            sleep(ROUND / 2).await;
         }
     }
 
@@ -163,7 +186,10 @@ impl Keeping {
             }
         }
         let clocks = self.keep_clocks(client, &BTreeSet::from_iter(gathering.newest.keys().copied()) - &hosted).await;
-        self.keep(client, &kept, &gathering.newest).await.and(clocks).map(|()| Size::Small)
+        let is_whole = self.keep(client, &kept, &gathering.newest).await?;
+        clocks?;
+        let hosts_all = is_whole && !lacks_any && gathering.newest.keys().all(|cell| hosted.contains(cell));
+        Ok(if hosts_all { Size::SmallAndHosted(hosted.len()) } else { Size::Small })
     }
 
     /// Asks friends for the time in each of these cells, until it is known. It then runs on by the date.
@@ -201,12 +227,13 @@ impl Keeping {
         Ok(())
     }
 
+    /// Returns whether the folder had every chunk.
     async fn keep(
         &self,
         client: &Client,
         kept: &BTreeMap<CellId, Snapshot>,
         newest: &BTreeMap<CellId, Snapshot>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let mut has_written = kept != newest;
         // All snapshots first and together. What players own is in them.
         for snapshot in newest.values().filter(|it| kept.get(&it.cell) != Some(it)) {
@@ -221,6 +248,7 @@ impl Keeping {
                 elsewhere.push((cell, chunk));
             }
         }
+        let is_whole = elsewhere.is_empty();
         let fetching = async {
             for (cell, chunk) in from_anywhere(elsewhere) {
                 self.copies.keep_chunk(chunk.hash, &client.read(cell, chunk.hash).await?)?;
@@ -232,6 +260,6 @@ impl Keeping {
         if has_written {
             self.copies.sync()?;
         }
-        fetched
+        fetched.map(|()| is_whole)
     }
 }

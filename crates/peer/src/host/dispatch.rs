@@ -38,7 +38,10 @@ impl Host {
         if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
             return;
         }
-        if message.passes_for_another(from.id) || self.ignores_a_twin(&env.net, from.id, cell, &message) {
+        if message.passes_for_another(from.id)
+            || self.withholds_seat(from.id, cell, &message)
+            || self.ignores_a_twin(&env.net, from.id, cell, &message)
+        {
             return;
         }
         self.note_who_is_seated(&mut env.net, from.id, cell, &message);
@@ -58,6 +61,7 @@ impl Host {
             _ if self.returned_seat(env, from, cell, &message).is_some() => true,
             _ => {
                 self.seats.renew(env.net.now, cell, member);
+                self.seats.keep_if_early(cell, from, &message);
                 self.stir_sleeping(Some(cell), from.id);
                 if self.can_be_woken(cell, member) {
                     let answer = message.answer_asleep().filter(|_| !env.net.is_backed_up());
@@ -132,6 +136,11 @@ impl Host {
         if let Some(replica) = self.touch(cell) {
             replica.on_word(env, from, talk);
         }
+    }
+
+    /// For the lab.
+    pub fn state_to_spoil(&mut self, cell: CellId) -> Option<&mut crate::cell::State> {
+        self.replicas.get_mut(&cell)?.state_to_spoil()
     }
 
     pub fn on_signing(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SigningTalk) {
@@ -245,7 +254,7 @@ impl Host {
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
         self.make_way_for_a_twin(env, from.id, cell);
-        if self.turns.holds_back(cell) {
+        if self.replicas.get(&cell).is_some_and(|it| it.pacing.is_queued()) {
             self.touch(cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
         }
         if doubt && env.net.is_backed_up() {

@@ -58,9 +58,9 @@ pub fn visitors_memory(lineage: &wire::Lineage) -> Bytes {
 
 /// Whether it has nothing to do with hosting.
 pub(super) fn concerns_a_visitor(message: &Message) -> bool {
-    use Message::{Append, Compare, Copies, Deposit, Doors, Friends, Group, Offer, Seat, Signing, Vetting};
+    use Message::{Append, Bundle, Compare, Copies, Deposit, Doors, Friends, Group, Offer, Seat, Signing, Vetting};
     !matches!(message, Seat(..) | Offer(..) | Group(..) | Append(..) | Signing(..) | Vetting(..) | Compare(..))
-        && !matches!(message, Deposit { .. } | Friends { .. } | Copies(_) | Doors(_))
+        && !matches!(message, Deposit { .. } | Friends { .. } | Copies(_) | Doors(_) | Bundle(_))
 }
 
 /// The visitor's key may have seats, through an installed peer. A loan gives a door no say in those.
@@ -158,7 +158,11 @@ impl Peer {
             | Request::Report { .. }
             | Request::Moderate { change: None, .. } => {}
             other => {
-                return self.refuse(client, other.tag(), "that needs an installed peer, to which you can move your key");
+                return self.refuse(
+                    client,
+                    other.tag(),
+                    "that needs an installed peer, to which you can move your key",
+                );
             }
         }
         self.on_request(client, request)

@@ -201,6 +201,10 @@ impl Actions {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub fn is_crossing(&self) -> bool {
         self.open.values().any(|open| open.way.is_some())
     }
@@ -212,6 +216,11 @@ impl Actions {
 
     pub fn was_put_to(&self, key: RequestKey, cell: CellId) -> bool {
         self.open.get(&key).is_some_and(|open| open.put_to.contains(&Some(cell)))
+    }
+
+    /// The voters are asked about an action that is saved without an event, as it is decided.
+    pub fn is_borne_out_unasked(&self, key: RequestKey) -> bool {
+        self.open.get(&key).is_some_and(|open| open.way.is_none() && open.at_large <= 1 && !open.has_a_past)
     }
 
     /// The open requests that have this id.

@@ -190,7 +190,7 @@ impl Loopback {
         process.allow_stand_ins();
         is_always_on.then(|| process.set_always_on());
         self.set_up_doors(peer);
-        self.step(peer, Some(Delivery::Input(Input::ClientCame(CLIENT))));
+        self.connect(peer);
         self.request(peer, Request::Subscribe { resume: None, seen: Vec::new() });
     }
 
@@ -298,6 +298,18 @@ impl Loopback {
 
 /// As a client.
 impl Loopback {
+    pub fn connect(&mut self, peer: usize) {
+        self.step(peer, Some(Delivery::Input(Input::ClientCame(CLIENT))));
+    }
+
+    pub fn disconnect(&mut self, peer: usize) {
+        self.step(peer, Some(Delivery::Input(Input::ClientLeft(CLIENT))));
+    }
+
+    pub fn usage(&self, peer: usize) -> link::Usage {
+        self.machines[peer].process.as_ref().expect("it runs").usage()
+    }
+
     /// All that it has been told.
     pub fn replies(&self, peer: usize) -> &[Reply] {
         &self.machines[peer].replies

@@ -8,7 +8,6 @@ use super::housemates::peers_at_hand;
 use crate::Note;
 use crate::host::Host;
 use crate::host::replica::Replica;
-use crate::host::turns::OVERLOADED_MS;
 use crate::net::age::is_sidelined;
 use crate::net::{Net, Peers};
 use crate::sizes::GROUP_SIZE;
@@ -66,13 +65,6 @@ fn would_stop(net: &Net, group: &Group) -> bool {
     stayers(net, group).filter(|stayer| stayer.voter).count() < group.config().majority()
 }
 
-/// Whether the group needs its leavers, and every voter who stays has a long queue. Such a one would win the election, whose
-/// messages go first, and be deposed before its first entry had left.
-pub(in crate::host) fn are_stayers_swamped(net: &Net, group: &Group) -> bool {
-    let queues = stayers(net, group).filter(|it| it.voter).map(|it| net.vitals(it.contact.id).load_ms);
-    queues.min().is_some_and(|ms| ms >= OVERLOADED_MS) && would_stop(net, group)
-}
-
 /// The voters that are staying, and have yet to show a leaver that they can vote. Only a coordinator hears unasked that one
 /// has lost its replica.
 fn unproven<'a>(net: &'a Net, replica: &'a Replica) -> impl Iterator<Item = &'a Member> {
@@ -115,6 +107,11 @@ fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
         .filter(|it| net.standing(it.id) == Standing::Up && !net.is_unfit(it.id))
 }
 
+/// A friend who has just been handed hundreds of cells may miss a probe, and still be staying.
+fn has_suspect(net: &Net, group: &Group) -> bool {
+    group.config().members.iter().any(|it| net.links.state(it.contact.id) == (Health::Suspect, Condition::Well))
+}
+
 /// Whether somebody is copying the cell, or has done so and is not yet a member.
 fn has_recruit(Replica { controller, group, .. }: &Replica) -> bool {
     controller.as_ref().is_some_and(|controller| controller.members.recruiter.count() > 0 || group.is_admitting())
@@ -148,7 +145,8 @@ impl Host {
         self.untold().any(|it| !it.group.config().voters().all(has_quit))
             || self.replicas.values().any(|it| strands_a_pair(net, &it.group) || is_passing_to_the_last(net, &it.group))
             || self.voting().any(|replica @ Replica { cell, group, .. }| {
-                let has_successor = stayers(net, group).next().is_some() || has_recruit(replica);
+                let has_successor =
+                    stayers(net, group).next().is_some() || has_suspect(net, group) || has_recruit(replica);
                 group.has_majority_up(&Peers { net, crowd: 0 })
                     && match overlaps {
                         true => has_successor || is_dwindling(net, group) || neighbours(net, *cell).next().is_some(),

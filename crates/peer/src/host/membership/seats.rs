@@ -3,7 +3,7 @@
 //! A replica comes into being only by filling a seat, and a seat is filled only once. That is why a peer that has lost
 //! its disk can never be talked into being a member that it used to be. `lost_seats` has the one exception.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use group::Doubt;
@@ -33,6 +33,9 @@ const MAX_INVITED: usize = 256;
 /// The chunks that one peer's open invitations may name between them. Each is kept track of, here yet or not.
 const MAX_LISTED: usize = 2 * crate::cell::MAX_LISTED;
 
+/// How many early requests for votes are kept, and how long each may be.
+const MAX_EARLY: (usize, usize) = (32, 1 << 10);
+
 pub(crate) fn prepared_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.start }
 }
@@ -44,6 +47,8 @@ pub(in crate::host) struct Seats {
     /// On disk: a founder is a voter from the start. Nothing tells us that a birth came to nothing, and one that was
     /// committed needs its seats, so they stay until they are filled. That is ten bytes for each cell at most.
     prepared: BTreeMap<CellId, Prepared>,
+    /// Requests for the votes of prepared seats. A founder that was woken sooner may ask before the parent's word has come.
+    early: VecDeque<(CellId, Contact, group::Message)>,
 }
 
 struct Invited {
@@ -86,19 +91,35 @@ impl Seats {
         self.prepared.insert(cell, prepared);
     }
 
+    pub fn keep_if_early(&mut self, cell: CellId, from: Contact, message: &group::Message) {
+        if self.prepared(cell) == Some(message.addressee())
+            && message.seeks_coordinator()
+            && wire::encoded_len(message) <= MAX_EARLY.1
+        {
+            self.early.retain(|it| it.0 != cell);
+            self.early.truncate(MAX_EARLY.0 - 1);
+            self.early.push_front((cell, from, message.clone()));
+        }
+    }
+
+    pub fn take_early(&mut self, cell: CellId) -> Option<(Contact, group::Message)> {
+        let (_, from, message) = self.early.remove(self.early.iter().position(|it| it.0 == cell)?)?;
+        Some((from, message))
+    }
+
     pub fn copying(&self) -> impl Iterator<Item = CellId> {
         self.invited.keys().copied()
     }
 
-    pub fn has_room_for(&self, env: &Env, cell: CellId, ahead: usize) -> bool {
+    /// A cell whose chunks it `holds` from an earlier seat waits behind no copy.
+    pub fn has_room_for(&self, env: &Env, cell: CellId, ahead: usize, holds: bool) -> bool {
         let shortage = (ENDANGERED + 1).saturating_sub(ahead.max(SHED_FLOOR - 1));
         let unwritten = env.chunks.unwritten(|cell| self.invited.contains_key(&cell));
         let sync = env.disk.sync_time(env.net.now);
         let per_chunk = if sync > SLOW_SYNC { 2 * sync } else { sync };
-        let room = env.chunks.copies() < MAX_COPYING * (1 + shortage)
-            && per_chunk * (unwritten as u32) < MAX_WRITING * (1 + shortage as u32)
-            && self.invited.len() < MAX_INVITED;
-        room || self.invited.contains_key(&cell)
+        let can_copy = env.chunks.copies() < MAX_COPYING * (1 + shortage)
+            && per_chunk * (unwritten as u32) < MAX_WRITING * (1 + shortage as u32);
+        (can_copy || holds) && self.invited.len() < MAX_INVITED || self.invited.contains_key(&cell)
     }
 
     /// Whether an offer names few enough chunks, and few enough strangers as their holders.
