@@ -26,7 +26,7 @@ invite's UDP addresses, which had to fail first. Now a session through the door 
 | Many players in the door's one peer | Shared sessions and replicas, so it is the cheapest when visitors stand together. | Every message of a player names its sender by the session. All of them, and every limit by sender, would change. |
 | The peer in the page, as WebAssembly | The door could not act for the visitor at all. | Megabytes to load, a whole replica on a phone's battery, and several times the traffic. A locked phone stops it. |
 
-Only the first was built. FIGURES
+Only the first was built.
 
 **Wrong guesses:**
 
