@@ -100,6 +100,8 @@ pub struct Vitals {
     pub spare_kbit: u32,
     /// How long its disk has lately taken to sync.
     pub sync_ms: u16,
+    /// How many datagrams a second its processor has lately had time for. Zero if it has had time for all.
+    pub datagram_limit: u16,
     pub stay: Stay,
     /// `None` until it has measured a round trip.
     pub location: Option<Location>,
@@ -148,6 +150,11 @@ impl Vitals {
         self.delay_ms.saturating_sub(self.load_ms) >= Self::STRAINED_MS || is_unexplained
     }
 
+    /// Its limit of datagrams a second, or else more than any cell asks for.
+    pub fn datagrams_per_s(&self) -> u32 {
+        if self.datagram_limit == 0 { u16::MAX } else { self.datagram_limit }.into()
+    }
+
     pub fn is_overrun(&self) -> bool {
         self.delay_ms >= Self::OVERRUN_MS
     }
@@ -175,6 +182,7 @@ impl Default for Vitals {
             uplink_kbit: 0,
             spare_kbit: 0,
             sync_ms: 0,
+            datagram_limit: 0,
             rules: 0,
             stay: Stay::Minutes(0),
             location: None,

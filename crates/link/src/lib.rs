@@ -335,6 +335,11 @@ impl Links {
         Usage { sessions: self.transport.sessions(), ..self.transport.usage }
     }
 
+    /// All that were ever sent or received.
+    pub fn datagrams(&self) -> u64 {
+        self.transport.usage.datagrams_sent + self.transport.usage.datagrams_received
+    }
+
     /// The link to `contact`, begun if need be and if there is room.
     fn link_to(&mut self, now: Time, contact: &Contact) -> Option<Slot> {
         self.link_within(MAX_LINKS, now, contact)

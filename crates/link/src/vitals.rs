@@ -221,6 +221,10 @@ impl Links {
         self.line.vitals.rules = version;
     }
 
+    pub fn set_datagram_limit(&mut self, per_s: u16) {
+        self.line.vitals.datagram_limit = per_s;
+    }
+
     pub fn set_sync(&mut self, sync: Duration) {
         self.line.vitals.sync_ms = millis(sync);
     }

@@ -20,13 +20,17 @@ impl Coordinator {
         if !self.audience.is_empty() {
             let mut batch = EventBatch::new(self.epoch, before, desk.state.game.tick(), events);
             let is_drafted = self.drafts.has_gone_ahead(desk.group.applied(), desk.env.net.now);
+            self.had_events = batch.version() > before;
             batch.load = self.capacity.load();
             self.capacity.published += wire::encoded_len(&batch);
             let Env { net, feeds, .. } = &mut *desk.env;
-            let view = self.audience.needs_signatures().then(|| desk.state.game.cell().view());
+            if self.audience.needs_signatures() {
+                let drafted = self.drafts.digest_after(desk.group.applied());
+                batch.digest = drafted.or_else(|| Some(EventBatch::digest_of(&desk.state.game.cell().view())));
+            }
             feeds.note_commit(self.cell, self.epoch, desk.group.applied());
             // If the root's replicated view is not at `before`, it starts afresh from the state after the batch.
-            let bytes = feeds.publish(net, desk.state, batch, view.as_deref(), is_drafted);
+            let bytes = feeds.publish(net, desk.state, batch, is_drafted);
             let bytes = self.audience.count_published(net.now, bytes);
             self.budget.charge(net, bytes * self.audience.direct());
             self.root_feed(desk);

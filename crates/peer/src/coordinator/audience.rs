@@ -42,6 +42,9 @@ const TREE_FORESIGHT: u32 = 3;
 const SWAMPED_BACKLOG: Duration = Duration::from_millis(600);
 /// Complaints within one review that end a relay's duty.
 const STRIKES: usize = 3;
+/// An assignment, the watcher's leaving its old parent, and their acknowledgments.
+const MOVE_DATAGRAMS: u32 = 4;
+const ANNOUNCE_AGAIN: Duration = Duration::from_millis(100);
 /// The relays that are written down for a successor: those of about 3,000 players, in about one entry.
 const MAX_CREW: usize = 160;
 
@@ -55,6 +58,7 @@ pub(super) struct Audience {
     /// The players who have yet to be told that we coordinate, the next last.
     roll: Vec<PeerId>,
     complaints: Vec<PeerId>,
+    announce_at: Time,
     reviewed: Time,
     reviews: u32,
     /// The first review that shows the usual rate.
@@ -107,6 +111,7 @@ impl Audience {
             // Those whom a new coordinator inherits are no growth.
             growth: (state.present().count(), 0),
             complaints: Vec::new(),
+            announce_at: now,
             reviewed: now,
             reviews: 0,
             first_usual_review: if state.crew.len() >= MANY_RELAYS { CATCHING_UP } else { 0 },
@@ -303,8 +308,14 @@ impl Audience {
         bytes + PACKET_OVERHEAD
     }
 
-    pub fn wake(&self) -> Time {
-        if self.is_empty() { Time::NEVER } else { self.reviewed + REVIEW }
+    /// Tells those of their places for whom the processor had no time, and returns when there is more to do.
+    pub fn tend(&mut self, net: &mut Net) -> Time {
+        if !self.tree.changed.is_empty() && net.now >= self.announce_at {
+            self.announce_at = net.now + ANNOUNCE_AGAIN;
+            self.announce(net);
+        }
+        let announce_at = if self.tree.changed.is_empty() { Time::NEVER } else { self.announce_at };
+        if self.is_empty() { Time::NEVER } else { announce_at.min(self.reviewed + REVIEW) }
     }
 
     /// If it is time to, returns the watchers whose leases have run out.
@@ -363,6 +374,9 @@ impl Audience {
         }
         changed.sort_by_key(|peer| (!self.relays.contains_key(peer), *peer));
         changed.dedup();
+        if let Some(turn) = net.processor.turn(net.now, MOVE_DATAGRAMS).filter(|&turn| turn < changed.len()) {
+            self.tree.changed = changed.split_off(turn);
+        }
         for peer in changed {
             let contact = self.watchers.get(&peer).map(|watcher| &watcher.contact).or(self.relays.get(&peer));
             let Some((contact, (parent, relay))) = contact.zip(self.tree.place_of(peer)) else { continue };

@@ -12,6 +12,8 @@ use crate::net::Net;
 
 /// An action waits this long for each watcher, up to the limit.
 const SPACING_EACH: Duration = Duration::from_micros(200);
+/// And at most this long for each, while the processor is behind.
+const PROCESSOR_SPACING_EACH: Duration = Duration::from_millis(5);
 pub(super) const MAX_SPACING: Duration = Duration::from_millis(25);
 /// Shares of the uplink, in percent: for all that the cell sends, and for the mere headers of its entries and events.
 const SHARE: u64 = 80;
@@ -49,6 +51,7 @@ pub(super) struct Budget {
     proposed: Time,
     pub max_spacing: Duration,
     spaced_until: Time,
+    longest_for_processor: Duration,
     /// When the cell's share will have carried all that it has sent.
     sent_by: Time,
     /// The same, but that no debt is forgiven which is still in the queue. One long entry can take a thin line for seconds.
@@ -69,6 +72,7 @@ impl Budget {
             proposed: now,
             max_spacing: MAX_SPACING,
             spaced_until: now,
+            longest_for_processor: Duration::ZERO,
             sent_by: now,
             drained_by: now,
             called_by: now,
@@ -129,6 +133,7 @@ impl Budget {
     pub fn charge_entry(&mut self, net: &Net, bytes: usize, members: usize, children: usize, watchers: usize) {
         let headers = time_to_send(net, PACKET_OVERHEAD * (members + children), HEADER_SHARE);
         self.proposed = net.now;
+        self.longest_for_processor = (PROCESSOR_SPACING_EACH * watchers as u32).min(LONGEST_WAIT);
         self.spaced_until = net.now + (SPACING_EACH * watchers as u32).min(self.max_spacing).max(headers);
         self.charge(net, (bytes + PACKET_OVERHEAD) * members);
     }
@@ -152,7 +157,8 @@ impl Budget {
         let congested = !net.wait().is_zero() && net.now < self.proposed + LONGEST_WAIT;
         let wait =
             (self.sent_by - net.now).saturating_sub(BURST).max(if congested { CONGESTED } else { Duration::ZERO });
-        self.spaced_until.max(net.now + wait)
+        let computing = (net.now + net.processor.wait(net.now)).min(self.proposed + self.longest_for_processor);
+        self.spaced_until.max(net.now + wait).max(computing)
     }
 
     /// The same while a much stronger successor is on its way. Entries that piled up would halve its snapshot's share of the

@@ -80,6 +80,7 @@ pub(super) struct Capacity {
     lately: (f32, f32),
     is_heavy: bool,
     is_very_heavy: bool,
+    lacks_processor: bool,
     overfilled: u32,
     has_just_filled: bool,
     /// Windows in a row in which the players were hasty. Once they are held, only the end of the arrivals ends it.
@@ -96,7 +97,7 @@ impl Capacity {
     pub fn load(&self) -> Load {
         match self.interval_ms {
             Some(interval_ms) => Load::Full { interval_ms: (interval_ms * (1.0 + self.queue_s)) as u16 },
-            None if self.is_heavy => Load::Heavy,
+            None if self.is_heavy || self.lacks_processor => Load::Heavy,
             None => Load::Light,
         }
     }
@@ -183,6 +184,7 @@ impl Coordinator {
             desk.group.expect_log_kbit(0);
             return;
         }
+        capacity.lacks_processor = net.site(net.me.id).computing_ms(self.audience.len()) > 0;
         let taken = (capacity.actions - capacity.turned_away + CROWD) as f32 / (capacity.actions + CROWD) as f32;
         let log_kbit = capacity.offered as f32 / taken * 8.0 / span_ms;
         capacity.log_kbit += (log_kbit - capacity.log_kbit) / if log_kbit > capacity.log_kbit { 3.0 } else { 6.0 };

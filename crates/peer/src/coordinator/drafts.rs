@@ -52,11 +52,17 @@ struct Open {
     /// It waits here until our own disk has its entry.
     unsent: Option<Drafted>,
     key: Option<SplitKey>,
+    /// Of the view after it.
+    digest: Option<[u8; 16]>,
     /// Those that we knew of as we split the key.
     incarnations: Option<[u8; 8]>,
 }
 
 impl Drafts {
+    pub fn digest_after(&self, index: Index) -> Option<[u8; 16]> {
+        self.open.iter().find(|it| it.index == index)?.digest
+    }
+
     /// Whether the events of this entry have been sent ahead, to watchers whom the voters have had time to dial.
     pub fn has_gone_ahead(&self, index: Index, now: Time) -> bool {
         self.open.iter().any(|it| it.index == index && it.unsent.is_none()) && now - self.named_at >= TIME_TO_DIAL
@@ -107,7 +113,8 @@ impl Coordinator {
             return None;
         }
         let mut batch = EventBatch::new(self.epoch, before, tick, applied.events);
-        batch.digest = self.audience.has_relays().then(|| EventBatch::digest_of(&ahead.game.cell().view()));
+        let digest = self.audience.has_relays().then(|| EventBatch::digest_of(&ahead.game.cell().view()));
+        batch.digest = digest;
         let SealedBatch { batch, signature } = seal(&env.net, self.cell, &batch, batch.digest.is_some());
         if batch.len() > MAX_DRAFT_BYTES {
             return None;
@@ -119,7 +126,7 @@ impl Coordinator {
             None => (Drafted::Batch(batch), None),
         };
         let incarnations = key.as_ref().and_then(|_| desk.group.known_incarnations());
-        self.drafts.open.push_back(Open { index, unsent: Some(content), key, incarnations });
+        self.drafts.open.push_back(Open { index, unsent: Some(content), key, digest, incarnations });
         for fact in applied.facts {
             if let Fact::Arrived(player) = fact
                 && let Some((_, session)) = ahead.session(player).filter(|_| !self.audience.has_relays())

@@ -169,6 +169,8 @@ pub(crate) struct Coordinator {
     snapshot_requests: Vec<(PeerId, Tag)>,
     neighbours: Neighbours,
     committed_at: Option<Time>,
+    /// Whether the last batch had any.
+    had_events: bool,
     /// When an entry last made a chunk.
     pub sealed_at: Option<Time>,
     applicants: Queue,
@@ -213,6 +215,7 @@ impl Coordinator {
             snapshot_requests: Vec::new(),
             neighbours: Neighbours::new(now),
             committed_at: None,
+            had_events: false,
             sealed_at: None,
             applicants: Queue::new(now),
             awaits_relief: false,
@@ -377,7 +380,7 @@ impl Coordinator {
         std::mem::take(&mut self.custodian.commands).into_iter().for_each(|it| self.submit(desk.env.net.now, it));
         self.tend_neighbours(desk);
         self.propose(desk)
-            .min(self.audience.wake())
+            .min(self.audience.tend(&mut desk.env.net))
             .min(roll)
             .min(crossings)
             .min(early)

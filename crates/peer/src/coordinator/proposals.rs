@@ -12,6 +12,7 @@ use crate::net::Net;
 use crate::sizes::TICK_EVERY;
 
 /// A cell with relays commits at least this often, so that their children can soon tell a dead relay from a quiet cell.
+/// So does any crowd after an event, since only the next batch shows a watcher that it has lost one.
 const QUIET_RELAYED: Duration = Duration::from_millis(150);
 /// A voter writes a chunk once it knows that its entry is committed, which at the quicker pace takes this long at most.
 const CHUNKS_SPREAD: Duration = Duration::from_secs(3);
@@ -65,7 +66,8 @@ impl Coordinator {
             .next_due()
             .filter(|&due| due > stamped)
             .map_or(Time::NEVER, |due| desk.clock.time_of(due));
-        let quiet = if self.audience.has_relays() { QUIET_RELAYED } else { self.tick_interval(&desk.env.net) };
+        let is_brisk = self.audience.has_relays() || self.had_events && self.audience.needs_signatures();
+        let quiet = if is_brisk { QUIET_RELAYED } else { self.tick_interval(&desk.env.net) };
         let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + quiet) };
         let opens_at = if self.awaits_relief { Budget::opens_beside_relief } else { Budget::opens_at };
         self.propose_by.min(ticking).max(opens_at(&self.budget, &desk.env.net))

@@ -37,6 +37,9 @@ const MAX_ROOT_CHILDREN: u32 = 100;
 /// A root on fibre may have still more, at a rate that leaves a weaker successor fewer to place.
 const FIBRE_KBIT_EACH: u32 = 200;
 const MAX_FIBRE_CHILDREN: u32 = 200;
+/// A child costs forty datagrams a second. A parent that is short of processor time has one for each so many that it can handle.
+const RELAY_DATAGRAMS_EACH: u32 = 80;
+const ROOT_DATAGRAMS_EACH: u32 = 160;
 /// What passing through a relay adds to the distance, and the round trip that is taken for peers who have no location yet.
 const RELAYING_MS: u32 = 10;
 const UNKNOWN_MS: u32 = 100;
@@ -195,7 +198,7 @@ impl Tree {
     pub fn regauge(&mut self, peer: PeerId, vitals: Vitals) {
         let Some(node) = self.nodes.get_mut(&peer).filter(|_| vitals.uplink_kbit > 0) else { return };
         let Vitals { uplink_kbit, spare_kbit, .. } = node.vitals;
-        node.vitals.location = vitals.location;
+        (node.vitals.location, node.vitals.datagram_limit) = (vitals.location, vitals.datagram_limit);
         if node.duty != Duty::Relay {
             node.vitals = vitals;
         } else if vitals.has_another_uplink_than(uplink_kbit) {
@@ -486,13 +489,14 @@ impl Tree {
                 let widest = (self.root_kbit / ROOT_KBIT_EACH).clamp(MAX_CHILDREN, MAX_ROOT_CHILDREN);
                 let widest = widest.max((self.root_kbit / FIBRE_KBIT_EACH).min(MAX_FIBRE_CHILDREN));
                 let most = (2 * widest).saturating_sub(self.nodes.len() as u32).clamp(MAX_CHILDREN, widest);
-                streams.saturating_sub(others).clamp(4, most)
+                streams.saturating_sub(others).min(self.root.datagrams_per_s() / ROOT_DATAGRAMS_EACH).clamp(4, most)
             }
         }
     }
 
     fn relay_slots(&self, node: &Node) -> u32 {
-        self.streams_in(node.vitals.spare_kbit.min(node.vitals.uplink_kbit), RELAY_SHARE).min(MAX_CHILDREN)
+        let streams = self.streams_in(node.vitals.spare_kbit.min(node.vitals.uplink_kbit), RELAY_SHARE);
+        streams.min(MAX_CHILDREN).min(node.vitals.datagrams_per_s() / RELAY_DATAGRAMS_EACH)
     }
 
     fn streams_in(&self, kbit: u32, percent: u32) -> u32 {

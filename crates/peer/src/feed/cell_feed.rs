@@ -60,6 +60,8 @@ pub(super) struct Feed {
     pub pass: Option<Box<Signature>>,
     /// Our uplink, as the coordinator last heard of it.
     pub told_kbit: u32,
+    /// And the datagrams a second that we have time for.
+    pub told_per_s: u32,
     pub until: Time,
     /// The latest coordinators, whose word and signature count.
     signers: VecDeque<(Epoch, PeerId)>,
@@ -84,6 +86,8 @@ pub(super) struct Feed {
     /// When the parent was last heard, and the usual gap.
     pub heard: Time,
     gap: Duration,
+    /// Of its silence, since then.
+    pub complaints: u32,
 }
 
 pub(super) struct Child {
@@ -96,6 +100,8 @@ pub(super) struct Child {
     sent: Option<Reach>,
     /// Until when a snapshot or an attachment may still be on its way to it.
     served_until: Time,
+    /// Until then, a batch that is sent only once might overtake those that it has asked for.
+    caught_up_at: Time,
 }
 
 pub(crate) fn seal(net: &Net, cell: CellId, batch: &EventBatch, signed: bool) -> SealedBatch {
@@ -122,6 +128,7 @@ impl Feed {
             relay: false,
             pass: None,
             told_kbit: net.links.own_vitals().uplink_kbit,
+            told_per_s: u16::MAX.into(),
             until: now + LEASE,
             signers: VecDeque::new(),
             children: Vec::new(),
@@ -136,7 +143,8 @@ impl Feed {
             pour_at: Time::NEVER,
             reattach_at: now,
             heard: now,
-            gap: PATIENCE.1,
+            gap: PATIENCE.0,
+            complaints: 0,
         }
     }
 
@@ -160,9 +168,10 @@ impl Feed {
         if self.parent.is_none_or(|parent| self.is_signer(parent.id)) {
             return Time::NEVER;
         }
-        self.heard
-            + (self.gap * 5).clamp(PATIENCE.0, PATIENCE.1)
-            + if self.relay { Duration::ZERO } else { LEAF_PATIENCE }
+        let patience = (self.gap * 5).clamp(PATIENCE.0, PATIENCE.1).max(self.gap.min(PATIENCE.1) * 2)
+            + if self.relay { Duration::ZERO } else { LEAF_PATIENCE };
+        // If it is the coordinator that is slow, the whole crowd complains.
+        self.heard + patience * (1 << self.complaints.min(3))
     }
 
     pub fn is_signer(&self, peer: PeerId) -> bool {
@@ -198,7 +207,7 @@ impl Feed {
             self.agreement.take_held();
             self.signers.push_front((epoch, coordinator));
             // The silence was not our parent's fault.
-            self.heard = net.now;
+            (self.heard, self.complaints) = (net.now, 0);
             for (from, sealed) in std::mem::take(&mut self.unvouched) {
                 self.on_batch(net, from, sealed, attachment);
             }
@@ -226,6 +235,7 @@ impl Feed {
             {
                 net.send(&dropped, Message::Feed(self.cell, FeedTalk::Unsubscribe));
             }
+            self.complaints = 0;
             // The new parent needs a handshake and a round trip before it can be heard.
             self.heard = net.now + PATIENCE.1 + 3 * Duration::from_millis(net.links.own_vitals().delay_ms.into());
         } else if relay && net.now - self.heard < PATIENCE.0 {
@@ -300,7 +310,8 @@ impl Feed {
         let served_until = earlier.as_ref().map_or(net.now, |earlier| earlier.served_until);
         let newcomer = earlier.is_none();
         let attachment = earlier.filter(|_| net.now < served_until).map_or(attachment, |earlier| earlier.attachment);
-        let child = Child { contact: from, until: net.now + LEASE, attachment, newcomer, sent, served_until };
+        let caught_up_at = net.now + SUBSCRIBE_AGAIN;
+        let child = Child { contact: from, until: net.now + LEASE, attachment, newcomer, sent, served_until, caught_up_at };
         self.children.insert(if relay { 0 } else { self.children.len() }, child);
         if root && sent.zip(self.replicated.as_ref()).is_some_and(|((have, _), it)| have < it.version) {
             self.agreement.pass_on(net, self.cell, &from, Care::Reliable);
@@ -352,6 +363,9 @@ impl Feed {
         let Some(replicated) = &self.replicated else { return };
         for child in &mut self.children {
             child.sent.take_if(|(version, _)| *version < replicated.oldest());
+            if child.caught_up_at <= net.now {
+                child.caught_up_at = Time(0);
+            }
         }
         let next = |child: &Child| replicated.beyond(child.sent?);
         while self.children.iter().any(|child| next(child).is_some()) {
@@ -359,11 +373,13 @@ impl Feed {
                 self.pour_at = net.now + POUR_AGAIN;
                 break;
             }
-            for level in self.children.chunk_by_mut(|one, other| one.sent == other.sent) {
+            for level in self.children.chunk_by_mut(|one, other| (one.sent, one.caught_up_at) == (other.sent, other.caught_up_at)) {
                 let Some(recent) = next(&level[0]) else { continue };
                 let committed = self.committed.filter(|_| self.parent.is_none() && !recent.events.is_empty());
                 let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone(), Appended(committed)));
-                let care = if care == Care::Once && !recent.events.is_empty() { Care::Reliable } else { care };
+                let is_in_turn = recent.reach() == replicated.reach() && net.now >= level[0].caught_up_at;
+                let can_be_missed = recent.events.is_empty() || recent.sealed.signature.is_some() && is_in_turn;
+                let care = if care == Care::Once && !can_be_missed { Care::Reliable } else { care };
                 net.spread(level.iter().map(|child| &child.contact), &batch, care);
                 level.iter_mut().for_each(|child| child.sent = Some(recent.reach()));
             }
@@ -394,7 +410,7 @@ impl Feed {
 
     pub fn on_batch(&mut self, net: &mut Net, from: Contact, sealed: SealedBatch, attachment: Option<Hash>) {
         if !self.is_fed_by(from.id) {
-            return net.send(&from, Message::Feed(self.cell, FeedTalk::Unsubscribe));
+            return net.send_once(&from, Message::Feed(self.cell, FeedTalk::Unsubscribe));
         }
         let overdue = net.now >= self.subscribed + SUBSCRIBE_AGAIN;
         let Some(batch) = self.open(net, from.id, &sealed) else {
@@ -409,11 +425,13 @@ impl Feed {
             if self.early.len() == MAX_EARLY {
                 self.early.remove(0);
             }
+            // A crowd's batches are sent only once.
+            let is_lost = self.early.is_empty() && sealed.signature.is_some() && self.outgoing.is_none();
             self.early.push((batch, sealed));
             // A parent sends what we lack first, unless that is a snapshot on its way or cannot be checked.
             match &self.replicated {
                 Some(_) if is_held => self.hear(net, from.id),
-                Some(replicated) if overdue => {
+                Some(replicated) if overdue || is_lost => {
                     self.subscribe(net, Some(replicated.version).filter(|_| self.early.len() == 1), attachment)
                 }
                 Some(_) => {}
@@ -450,8 +468,11 @@ impl Feed {
     fn hear(&mut self, net: &mut Net, from: PeerId) {
         if self.parent.is_some_and(|parent| parent.id == from) {
             self.gap = (self.gap * 3 + (net.now - self.heard)) / 4;
-            self.heard = net.now;
-            self.outgoing.take().inspect(|former| net.send(former, Message::Feed(self.cell, FeedTalk::Unsubscribe)));
+            (self.heard, self.complaints) = (net.now, 0);
+            if let Some(former) = self.outgoing.take() {
+                // If this is lost, its next batch brings another.
+                net.send_once(&former, Message::Feed(self.cell, FeedTalk::Unsubscribe));
+            }
         }
     }
 
@@ -515,6 +536,8 @@ impl Feed {
     fn show(&mut self, net: &mut Net, Held { batch, sealed, is_drafted }: Held, with_words: bool) {
         let Some(replicated) = self.replicated.as_mut() else { return };
         let care = match replicated.view.population() {
+            // The children's acknowledgments would be a third of a parent's work. One that misses a batch asks for it.
+            CROWD.. if net.wait().is_zero() => Care::Once,
             QUIET_CELL.. => Care::Reliable,
             // The next tick makes up for a lost one.
             _ if batch.version() == batch.after => Care::Once,

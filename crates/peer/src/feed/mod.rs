@@ -87,10 +87,11 @@ impl Feeds {
     pub fn report_uplink(&mut self, net: &mut Net, routes: &mut Routes) {
         let vitals = net.links.own_vitals();
         for feed in self.feeds.values_mut().filter(|feed| feed.is_in_a_crowd()) {
-            if (vitals.has_another_uplink_than(feed.told_kbit) || feed.relay && vitals.is_slowed_by_others())
+            let is_slowed = vitals.is_slowed_by_others() || vitals.datagrams_per_s() < feed.told_per_s / 4 * 3;
+            if (vitals.has_another_uplink_than(feed.told_kbit) || feed.relay && is_slowed)
                 && routes.request(net, feed.cell, CellRequest::Gauged(vitals))
             {
-                feed.told_kbit = vitals.uplink_kbit;
+                (feed.told_kbit, feed.told_per_s) = (vitals.uplink_kbit, vitals.datagrams_per_s());
             }
         }
     }
@@ -144,25 +145,24 @@ impl Feeds {
         self.mind_attachment(net, chunks, cell);
     }
 
-    /// Sends the committed batch that led to `state` down from the root. `view` is the one after it, if the batch is to be signed.
+    /// Sends the committed batch that led to `state` down from the root. It is signed if it has a digest of the view.
     /// Returns how many bytes that takes for each child.
     pub fn publish(
         &mut self,
         net: &mut Net,
         state: &State,
-        mut batch: EventBatch,
-        view: Option<&[u8]>,
+        batch: EventBatch,
         is_drafted: bool,
     ) -> usize {
         let cell = state.id();
-        batch.digest = view.map(EventBatch::digest_of);
-        let sealed = seal(net, cell, &batch, view.is_some());
+        let is_signed = batch.digest.is_some();
+        let sealed = seal(net, cell, &batch, is_signed);
         let mut size = wire::encoded_len(&sealed);
         // What an earlier release has logged has no digest, and reaches the watchers as a snapshot.
         let can_be_borne_out = state.digests_events() || batch.version() == batch.after;
         if let Some(feed) = self.feeds.get_mut(&cell).filter(|it| can_be_borne_out && !it.has_left_era_of(batch.epoch))
         {
-            if batch.version() > batch.after && !feed.is_crowd(view.is_some()) {
+            if batch.version() > batch.after && !feed.is_crowd(is_signed) {
                 size += feed.agreement.voters.majority.saturating_sub(1) * size_of::<CodedWord>();
             }
             feed.publish(net, batch, sealed, is_drafted);
@@ -425,8 +425,8 @@ impl Feeds {
             feed.ask_for_words(net, routes.coordinator(feed.cell), kept);
             let Some(parent) = feed.parent else { continue };
             if now >= feed.starves_at() {
-                feed.heard = now;
-                routes.request(net, feed.cell, CellRequest::Starved(parent.id));
+                (feed.heard, feed.complaints) = (now, feed.complaints + 1);
+                routes.request_once(net, feed.cell, CellRequest::Starved(parent.id));
             }
             if now >= feed.subscribed + LEASE / 3 {
                 feed.renew(net, parent, kept == wanted, kept);

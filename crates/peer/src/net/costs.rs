@@ -58,7 +58,7 @@ impl<'a> Costs<'a> {
         // line that is overrun, or hard to call, than by distance.
         let trips_ms = if self.crowd >= LARGE_CROWD { trips_ms / 2 } else { trips_ms };
         let (way_ms, delay_ms) = match self.crowd >= CROWD {
-            true => (trips_ms + 2 * site.calling_ms(), site.vitals.delay_ms.saturating_sub(site.vitals.load_ms)),
+            true => (trips_ms + 2 * site.calling_ms() + site.computing_ms(self.crowd), site.vitals.delay_ms.saturating_sub(site.vitals.load_ms)),
             false => (trips_ms + site.calling_ms(), site.vitals.delay_ms),
         };
         // An action passes its coordinator's uplink twice.

@@ -11,6 +11,7 @@ mod distrust;
 mod domains;
 mod goodbye;
 mod orders;
+mod processor;
 mod providers;
 mod rendezvous;
 mod repeats;
@@ -121,6 +122,7 @@ pub(crate) struct Net {
     /// Once this peer has been asked to quit.
     pub goodbye: Option<Goodbye>,
     pub crowd_meter: crowd_meter::CrowdMeter,
+    pub processor: processor::Processor,
     /// Until when a recruit that was invited may yet ask for its first chunk.
     pub expects_copying_until: Time,
     /// When the share of the uplink for receipts will have carried all that were sent.
@@ -407,6 +409,12 @@ impl Net {
         }
     }
 
+    /// Call it once all of a turn's datagrams have left.
+    pub fn end_turn(&mut self) {
+        self.processor.end_turn(self.now, self.links.datagrams());
+        self.links.set_datagram_limit(self.processor.limit_per_s());
+    }
+
     pub fn note(&mut self, note: Note) {
         self.effects.push(Effect::Note(note));
     }
@@ -523,6 +531,7 @@ impl Net {
             distrusted: Vec::new(),
             goodbye: None,
             crowd_meter: Default::default(),
+            processor: Default::default(),
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),
             sent: 0,

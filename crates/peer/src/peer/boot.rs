@@ -86,6 +86,7 @@ impl Peer {
             distrusted: Vec::new(),
             goodbye: None,
             crowd_meter: Default::default(),
+            processor: Default::default(),
             sent: 0,
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),

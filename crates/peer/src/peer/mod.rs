@@ -261,6 +261,7 @@ impl Peer {
         self.heed_fault();
         effects.append(&mut self.env.net.effects);
         effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
+        self.env.net.end_turn();
         if now >= self.exit_at() {
             self.course = Course::Gone;
             effects.extend(self.host.kept_votes(&self.env.net).map(Effect::Note));
@@ -276,7 +277,7 @@ impl Peer {
         parts
             .into_iter()
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
-            .chain([self.overviews.wake(), self.signer.wake(), self.filer.wake()])
+            .chain([self.overviews.wake(), self.signer.wake(), self.filer.wake(), net.processor.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .chain(self.status_askers.iter().map(|asker| asker.due))

@@ -49,6 +49,16 @@ impl Site {
         (GROUP_BITS + crowd as u32 * BITS_EACH) / uplink_kbit
     }
 
+    /// How much longer than usual the gaps between entries would be, for want of processor time.
+    pub fn computing_ms(&self, crowd: usize) -> u32 {
+        /// The usual gap in a crowd, and what it holds: a datagram to and from each follower, and a batch for each child.
+        const GAP_MS: u32 = 25;
+        const GROUP_DATAGRAMS: u32 = 16;
+        const CHILDREN: u32 = 36;
+        let datagrams = GROUP_DATAGRAMS + CHILDREN.min(crowd as u32) + crowd as u32 * 3 * GAP_MS / 1000;
+        (datagrams * 1000 / self.vitals.datagrams_per_s()).saturating_sub(GAP_MS)
+    }
+
     /// Strangers take longer to call a hidden coordinator, at each crossing, and some or most of them need a forwarder.
     pub fn calling_ms(&self) -> u32 {
         match self.vitals.reach {

@@ -440,6 +440,7 @@ impl Actions {
         // A crossing holds up those behind it, whose five seconds may have begun before its own: it may be a retry.
         let deadlines = self.open.values().filter(|open| open.way.is_some()).map(|open| open.deadline());
         let most_pressing = deadlines.min();
+        let lateness = env.routes.lateness(&env.net, cell);
         let mut line = Vec::from_iter(&mut self.open);
         line.sort_by_key(|(_, open)| open.sequence.ordinal);
         let (mut last, mut is_blocked): (Option<Sequence>, _) = (None, false);
@@ -452,11 +453,13 @@ impl Actions {
                 open.was_held_back |= !crossing;
                 continue;
             }
-            is_blocked = crossing || open.was_put_off;
+            // More bulk behind it would wait in the same stream, where it can no longer be refused.
+            let is_stuck = open.action.len() > MAX_HEDGED_BYTES && now >= open.taken + SEND_AGAIN;
+            is_blocked = crossing || open.was_put_off || is_stuck;
             let sequence = open.sequence.behind(last);
             last = Some(sequence);
             let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline());
-            if open.sent.is_none_or(|sent| now >= sent + open.patience) {
+            if open.sent.is_none_or(|sent| now >= sent + open.patience + lateness) {
                 let far = open.far_cell(env);
                 let seek_until = open.taken + SEEK_WAY;
                 if let Some(far) = far.filter(|&far| now < seek_until && env.routes.coordinator(far).is_none()) {
@@ -528,7 +531,8 @@ impl Actions {
                 );
                 open.at_large += 1;
             }
-            wake = wake.min(sent + if open.doubted { open.patience } else { overdue.min(open.patience) });
+            let patience = open.patience + lateness;
+            wake = wake.min(sent + if open.doubted { patience } else { overdue.min(patience) });
         }
         (wake, spoke)
     }

@@ -124,8 +124,10 @@ impl Player {
         if !self.is_wanted || self.admission != Admission::Admitted {
             return Time::NEVER;
         }
-        let Some(request) = self.session_request.as_mut().filter(|request| now >= request.at) else {
-            return self.session_request.as_ref().map_or(Time::NEVER, |request| request.at);
+        let lateness = self.cell().map_or(Duration::ZERO, |cell| env.routes.lateness(&env.net, cell));
+        let due = |request: &SessionRequest| request.at + if request.unanswered > 0 { lateness } else { Duration::ZERO };
+        let Some(request) = self.session_request.as_mut().filter(|request| now >= due(request)) else {
+            return self.session_request.as_ref().map_or(Time::NEVER, due);
         };
         let unanswered = request.unanswered;
         *request = SessionRequest {

@@ -30,26 +30,24 @@ pub(super) struct Crowd {
     /// When events last came, and when they were last late.
     heard: Time,
     hitched: Time,
-    is_relayed: bool,
 }
 
 /// The cell in which the player is in sight.
 pub(crate) struct Company {
     pub cell: CellId,
     pub size: usize,
-    /// When its events last came, and whether by way of a relay.
+    /// When its events last came.
     pub heard: Time,
-    pub is_relayed: bool,
 }
 
 impl Crowd {
     /// The crowd that `company` is, if it is one. It goes on from the `former`, if that was in the same cell.
     pub fn of(company: Company, former: Option<Self>) -> Option<Self> {
-        let Company { cell, size, heard, is_relayed } = company;
-        let newly = Self { cell, size, doubts: None, heard, hitched: heard, is_relayed };
+        let Company { cell, size, heard } = company;
+        let newly = Self { cell, size, doubts: None, heard, hitched: heard };
         let was = former.filter(|former| former.cell == cell).unwrap_or(newly);
         let hitched = if heard - was.heard >= HITCH { heard } else { was.hitched };
-        (size >= CROWD).then_some(Self { size, heard, hitched, is_relayed, ..was })
+        (size >= CROWD).then_some(Self { size, heard, hitched, ..was })
     }
 
     /// The coordinator itself has spoken.
@@ -59,14 +57,14 @@ impl Crowd {
 
     pub fn would_bury(&self, now: Time, cell: CellId) -> bool {
         let is_smooth = now - self.heard < HITCH && now - self.hitched >= SMOOTH_FOR;
-        self.cell == cell && self.is_relayed && !is_smooth
+        self.cell == cell && !is_smooth
     }
 
-    /// Takes another doubt, and says whether we have waited long enough to be called.
-    pub fn has_waited(&mut self, net: &Net) -> bool {
-        let first = self.doubts.filter(|&(_, last)| net.now - last < DISPELLED).map_or(net.now, |(first, _)| first);
+    /// Takes another doubt, and says whether we have waited long enough to be called by a coordinator with this `lateness`.
+    pub fn has_waited(&mut self, net: &Net, lateness: Duration) -> bool {
+        let first = self.doubts.filter(|&(_, last)| net.now - last < DISPELLED + lateness).map_or(net.now, |(first, _)| first);
         self.doubts = Some((first, net.now));
         let each = PATIENCE_EACH.0 + (PATIENCE_EACH.1 - PATIENCE_EACH.0) * u64::from(net.me.id.0[31]) / 256;
-        net.now - first >= PATIENCE + Duration::from_micros(each) * self.size as u32
+        net.now - first >= PATIENCE + 2 * lateness + Duration::from_micros(each) * self.size as u32
     }
 }

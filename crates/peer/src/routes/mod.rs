@@ -158,6 +158,13 @@ impl Routes {
         self.crowd.is_some()
     }
 
+    /// How much longer to wait for the coordinator of our crowd, which says that it is short of processor time. Repeats would take the rest.
+    pub fn lateness(&self, net: &Net, cell: CellId) -> Duration {
+        let coordinator = self.crowd.as_ref().filter(|it| it.cell == cell).and_then(|_| self.coordinator(cell));
+        let running = coordinator.filter(|it| net.standing(it.id) != Standing::Down);
+        running.map_or(Duration::ZERO, |it| net.links.lateness(net.now, it.id))
+    }
+
     /// Whether any route has this peer for a host. Of one that has been expelled, hearsay is not enough.
     pub fn names(&self, net: &Net, peer: PeerId) -> bool {
         self.routes.keys().any(|&cell| self.heeds(net, cell, peer) || self.may_hand_on(net.now, cell, peer))

@@ -33,7 +33,8 @@ impl Routes {
     }
 
     pub(super) fn may_search(&mut self, net: &Net, cell: CellId) -> bool {
-        self.crowd.as_mut().is_none_or(|crowd| crowd.cell != cell || crowd.has_waited(net))
+        let lateness = self.lateness(net, cell);
+        self.crowd.as_mut().is_none_or(|crowd| crowd.cell != cell || crowd.has_waited(net, lateness))
     }
 
     /// For a cell that nobody is waiting for.

@@ -60,7 +60,8 @@ fn muffle(sim: &mut Sim, relay: PeerNo) -> Arc<Mutex<Tape>> {
     let tape = Arc::new(Mutex::new(Tape::new()));
     let caught = tape.clone();
     sim.intercept(move |_, from, to, packet| {
-        if from != relay || packet.lane != Lane::Prompt {
+        let is_message = packet.lane == Lane::Prompt || is_of_kind(packet, "Message Feed");
+        if from != relay || !is_message {
             return Verdict::Pass;
         }
         caught.lock().unwrap().push((from, to, packet.clone()));

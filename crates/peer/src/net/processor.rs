@@ -1,0 +1,141 @@
+//! How many datagrams a second this peer's processor has time for.
+//!
+//! Datagrams are most of a busy peer's work. Nothing tells a peer what share of a core the game leaves it, so it finds out: after a
+//! burst it sets a timer, and if that fires late again and again, what it handled meanwhile was all that it could.
+//! `journal/one-controller.md` has the measurements.
+
+use std::time::Duration;
+
+use wire::Time;
+
+/// A turn that handles this many datagrams is followed by a timer. An entry of a small cell has fewer.
+const BURST: u64 = 20;
+/// Longer than the gap between a crowd's entries, so the timer seldom fires.
+const TIMER: Duration = Duration::from_millis(35);
+/// A timer may be this late on a healthy machine.
+const PUNCTUAL: Duration = Duration::from_millis(10);
+/// The peer is at its limit if its turns were late more than once in a span this long, for half of the time.
+const SPAN: Duration = Duration::from_millis(300);
+/// A longer gap between turns is a pause, which says nothing of the rate.
+const PAUSE: Duration = Duration::from_secs(3);
+const LEAST_PER_S: f32 = 200.0;
+/// The share of the limit that work which can be spread out may fill.
+const SHARE: f32 = 0.7;
+/// The shortage may pass, so the peer dares more and more: twice as much after this long, and nine times after twice as long.
+const DOUBLES_AFTER: Duration = Duration::from_secs(25);
+const REMEMBERED: Duration = Duration::from_secs(300);
+/// Partners raise the alarm over a peer that is silent for much longer.
+const TURN: Duration = Duration::from_millis(100);
+const LONGEST_DEBT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Processor {
+    /// When the last turn was, and the count of datagrams before and after it.
+    turn: (Time, u64, u64),
+    timer: Option<Time>,
+    span: Option<Span>,
+    /// Datagrams a second, and when they were last too many.
+    limit: Option<(f32, Time)>,
+    /// When the share will have had time for all that was handled.
+    done_by: Time,
+}
+
+struct Span {
+    began: Time,
+    datagrams: u64,
+    late_turns: u32,
+    lost: Duration,
+}
+
+impl Processor {
+    /// Call it after each turn, with the count of all `datagrams` that were ever sent or received.
+    pub fn end_turn(&mut self, now: Time, datagrams: u64) {
+        let (last, before, after) = self.turn;
+        let is_late = self.timer.take_if(|due| now >= *due).is_some_and(|due| now - due > PUNCTUAL);
+        if now - last > PAUSE {
+            self.span = None;
+        } else if is_late || self.limit.is_some() {
+            let span =
+                self.span.get_or_insert(Span { began: last, datagrams: before, late_turns: 0, lost: Duration::ZERO });
+            if is_late {
+                (span.late_turns, span.lost) = (span.late_turns + 1, span.lost + (now - last));
+            }
+        }
+        // One long gap shows nothing until the next turn has come.
+        if let Some(span) = self.span.take_if(|it| now - it.began >= SPAN && (it.late_turns > 1 || !is_late)) {
+            self.judge(now, &span, after - span.datagrams);
+        }
+        let handled = datagrams - after;
+        if let Some(per_s) = self.dared_per_s(now) {
+            let time = Duration::from_secs_f32(handled as f32 / (SHARE * per_s));
+            self.done_by = (self.done_by.max(now) + time).min(now + LONGEST_DEBT);
+        }
+        self.turn = (now, if now == last { before } else { after }, datagrams);
+        if datagrams - self.turn.1 >= BURST || is_late || handled > 0 && self.done_by > now + TIMER {
+            self.timer = Some(now + TIMER);
+        }
+    }
+
+    fn judge(&mut self, now: Time, span: &Span, datagrams: u64) {
+        let per_s = (datagrams as f32 / (now - span.began).as_secs_f32()).max(LEAST_PER_S);
+        if span.late_turns > 1 && 2 * span.lost >= now - span.began {
+            self.limit = Some((per_s, now));
+        } else if let Some((limit, _)) = &mut self.limit
+            && span.late_turns == 0
+            && per_s > *limit
+        {
+            // A single span may have been run on time that was saved up.
+            *limit += (per_s - *limit) / 8.0;
+        }
+        self.limit.take_if(|(_, at)| now - *at > REMEMBERED);
+    }
+
+    /// Zero if it has lately had time for everything.
+    pub fn limit_per_s(&self) -> u16 {
+        self.limit.map_or(0, |(per_s, _)| per_s as u16)
+    }
+
+    fn dared_per_s(&self, now: Time) -> Option<f32> {
+        self.limit.map(|(per_s, at)| per_s * (1.0 + (now - at).div_duration_f32(DOUBLES_AFTER).powi(3)))
+    }
+
+    /// How long work that can be spread out should wait.
+    pub fn wait(&self, now: Time) -> Duration {
+        self.done_by - now
+    }
+
+    /// How many jobs of so many `datagrams` it should begin at once, if there is a limit.
+    pub fn turn(&self, now: Time, datagrams: u32) -> Option<usize> {
+        self.dared_per_s(now).map(|per_s| (per_s * TURN.as_secs_f32()) as usize / datagrams as usize)
+    }
+
+    pub fn wake(&self) -> Time {
+        self.timer.unwrap_or(Time::NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Turns of 50 datagrams, after these gaps in milliseconds.
+    fn after_turns(gaps: &[u64]) -> Processor {
+        let (mut processor, mut now) = (Processor::default(), Time(0));
+        for (turns, &gap) in (1..).zip(gaps) {
+            now += Duration::from_millis(gap);
+            processor.end_turn(now, 50 * turns);
+        }
+        processor
+    }
+
+    #[test]
+    fn turns_that_keep_coming_late_show_the_limit() {
+        assert_eq!(after_turns(&[25, 25, 100, 100, 100, 100]).limit_per_s(), 500);
+    }
+
+    #[test]
+    fn one_hiccup_or_a_pause_shows_none() {
+        assert_eq!(after_turns(&[25, 25, 900, 25, 25, 25]).limit_per_s(), 0);
+        assert_eq!(after_turns(&[25, 25, 9000, 100, 25, 25]).limit_per_s(), 0);
+    }
+}
