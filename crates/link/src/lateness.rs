@@ -42,6 +42,11 @@ impl Lateness {
         }
     }
 
+    /// Counts one long lapse ahead of time.
+    pub fn expect(&mut self, now: Time) {
+        (self.lost, self.noted) = (self.lost(now).max(MAX_LAPSE), now);
+    }
+
     pub fn is_starved(&self, now: Time) -> bool {
         self.lost(now) > STARVED
     }

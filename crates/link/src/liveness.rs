@@ -139,6 +139,12 @@ impl Links {
         self.set_condition(now, Condition::Leaving);
     }
 
+    /// Our next turns may be long. Partners who were not told would all raise the alarm, and their probes would make the turns longer.
+    pub fn warn_of_lateness(&mut self, now: Time) {
+        self.liveness.lateness.expect(now);
+        self.tell_watchers(now);
+    }
+
     /// Tells our vitals to those who keep an eye on us.
     pub(crate) fn tell_watchers(&mut self, now: Time) {
         self.tell(now, |link| link.is_partner() || now < link.turn_at);

@@ -252,6 +252,10 @@ impl Links {
         let was_lost = std::mem::replace(&mut self.probing.was_lost, arrived.is_none());
         let Some(arrived) = arrived else {
             self.probing.aim_kbit = Some(aimed / 2);
+            // The others' answers show that only the one who got the padding is silent. An upload drops packets too.
+            if !was_lost && gaps.len() + 2 >= ASKED {
+                return self.probing.wake = now;
+            }
             return self.uplink.take_lost_probe(now, &self.transport.meter);
         };
         self.probing.concluded_at = now;

@@ -5,18 +5,13 @@ use std::time::Duration;
 use protocol::Refusal;
 use wire::{Bytes, Contact, Hash, PlayerId, Signature, Time};
 
-use super::rationing::can_make_an_exception;
-use super::{CROWDED_QUEUE, Coordinator, Desk, FULL_QUEUE};
+use super::throttle::{Applicant, INSISTENT};
+use super::{Coordinator, Desk, FULL_QUEUE};
 use crate::Rare;
 use crate::cell::{
     Command, Complaint, Consent, FencingToken, Ordinal, RECORDED_ACTIONS, Recall, RequestKey, Sequence, Timing,
 };
-use crate::message::{Answer, Load};
-use crate::sizes::CROWD;
-
-/// A player who still sends an action after this long cannot call it refused, since an earlier copy may be at large. If that
-/// were turned away each time, it would stay unknown for as long as the cell is busy.
-const INSISTENT: Duration = Duration::from_secs(5);
+use crate::message::Answer;
 
 /// One copy of an action.
 pub(super) struct Asking {
@@ -97,17 +92,12 @@ impl Coordinator {
             return self.early.hold(net, cell, asking);
         }
 
-        // After a failover every player sends what has piled up, and that is no overload.
-        // Under a heavy load a refusal from here would cost half of what the action does, and the announced rate soon ends the queue.
-        let is_light = self.capacity.load() == Load::Light;
-        let crowded = if is_light { CROWDED_QUEUE + 2 * self.audience.len() } else { FULL_QUEUE };
-        let allowance = [RECORDED_ACTIONS, 2, 0]
-            [usize::from(self.queue.len() >= crowded.min(FULL_QUEUE)) + usize::from(self.queue.len() >= FULL_QUEUE)];
         let undecided = self.undecided.get(&token).map_or(&[][..], Vec::as_slice);
         if undecided.iter().any(|&(it, _)| it == key) {
             return;
         }
-        if !self.capacity.admits(net.now, player.id, undecided.len() < allowance) {
+        let has_room = undecided.len() < RECORDED_ACTIONS && self.queue.len() < FULL_QUEUE;
+        if !self.throttle.counts(net.now, player.id) || !has_room {
             return net.answer(&player, cell, Answer::Overloaded(key));
         }
         let action = match &asking.action {
@@ -125,18 +115,17 @@ impl Coordinator {
         }
         let members = desk.group.config().members.len() - 1;
         let copies = self.cascade.copies(desk.group);
-        if self.audience.len() > 1 && self.forecast() < CROWD {
-            let delay = self.budget.delay(net, || self.queue.iter().map(wire::encoded_len).sum::<usize>() * copies);
-            let is_owed = waited >= INSISTENT && undecided.len() <= 1 && can_make_an_exception(action.len(), delay);
-            if !is_owed && !self.rationing.admits(net.now, action.len(), delay, undecided.len()) {
-                // Its player could not call it refused, and all its later actions would wait for it.
-                if asking.is_repeat {
-                    return self.refuse_in_the_log(net.now, token, asking, Refusal::Overloaded);
-                }
-                return net.answer(&player, cell, Answer::Overloaded(key));
+        let queued = self.queued_bytes * copies;
+        let (wait, queued) = (self.pacing.wait(net, queued), self.throttle.time_for(net, queued));
+        let applicant = Applicant { bytes: action.len(), ahead: undecided.len(), waited };
+        if self.audience.len() > 1 && !self.throttle.admits(net.now, applicant, wait, queued) {
+            // Its player could not call it refused, and all its later actions would wait for it.
+            if asking.is_repeat {
+                return self.refuse_in_the_log(net.now, token, asking, Refusal::Overloaded);
             }
+            return net.answer(&player, cell, Answer::Overloaded(key));
         }
-        if self.audience.len() > 1 && !self.budget.admits(net, player.id, action.len(), members) {
+        if self.audience.len() > 1 && !self.pacing.has_its_turn(net, player.id, action.len(), members) {
             if asking.is_repeat && waited >= INSISTENT {
                 return self.refuse_in_the_log(net.now, token, asking, Refusal::Overloaded);
             }
@@ -145,7 +134,6 @@ impl Coordinator {
         if self.panics.must_wait(net.now, player.id) {
             return net.answer(&player, cell, Answer::NotYet(key));
         }
-        self.rationing.charge(net, action.len(), copies);
         self.undecided.entry(token).or_default().push((key, sequence.ordinal));
         let is_spared = desk.state.can_spare_signature(player.id, key, sequence, &action)
             && !self.panics.needs_signature(net.now, player.id);

@@ -3,6 +3,7 @@
 use protocol::Outcome;
 use wire::{Index, PlayerId, Version};
 
+use super::load::LEAST_FAN_OUT;
 use super::outbox::OutboxItem;
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::Rare;
@@ -21,8 +22,8 @@ impl Coordinator {
             let mut batch = EventBatch::new(self.epoch, before, desk.state.game.tick(), events);
             let is_drafted = self.drafts.has_gone_ahead(desk.group.applied(), desk.env.net.now);
             self.had_events = batch.version() > before;
-            batch.load = self.capacity.load();
-            self.capacity.published += wire::encoded_len(&batch);
+            batch.load = self.load();
+            self.traffic.published += wire::encoded_len(&batch);
             let Env { net, feeds, .. } = &mut *desk.env;
             if self.audience.needs_signatures() {
                 let drafted = self.drafts.digest_after(desk.group.applied());
@@ -32,7 +33,10 @@ impl Coordinator {
             // If the root's replicated view is not at `before`, it starts afresh from the state after the batch.
             let bytes = feeds.publish(net, desk.state, batch, is_drafted);
             let bytes = self.audience.count_published(net.now, bytes);
-            self.budget.charge(net, bytes * self.audience.direct());
+            self.charge(net, bytes * self.audience.direct());
+            if self.audience.len() >= CROWD && self.audience.has_relays() {
+                self.pacing.charge_relays(net.now, bytes * LEAST_FAN_OUT, self.audience.relay_kbit);
+            }
             self.root_feed(desk);
         }
         for fact in facts {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use link::Vitals;
 use wire::{CellId, Contact, PeerId, PlayerId, Time};
 
-use super::budget::ARRIVAL_BYTES;
+use super::pacing::{ARRIVAL_BYTES, Backlog};
 use super::transfers::{ALWAYS_ROOM, GIVE_UP, OFFER_AGAIN};
 use super::{Coordinator, Desk};
 use crate::message::{CellMessage, CellRequest, Hint, Load, Message};
@@ -36,6 +36,9 @@ const FEW: usize = 4;
 const LATELY: Duration = Duration::from_secs(1);
 /// By then those who have come in show the growth themselves.
 const RUSH_LASTS: Duration = Duration::from_secs(3);
+/// What an offer that is put off costs, with its acknowledgments, and the share that repeats of such offers may take.
+const PUT_OFF_BYTES: usize = 250;
+const PUT_OFF_SHARE: u64 = 3;
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 /// More than the strongest home lets in before their sources give up.
 const MAX_WAITING: usize = 256;
@@ -55,6 +58,8 @@ pub(super) struct Arrivals {
     /// A little after it was found to have sagged.
     surprised_until: Time,
     rush_until: Time,
+    /// Of the offers that have been told when to come again.
+    turns: Backlog,
     pub is_rush: bool,
 }
 
@@ -103,9 +108,11 @@ impl Coordinator {
         if self.admits(desk, player.id, teller.id) {
             return false;
         }
-        let (net, Arrivals { waiting, admitted, rush_until, .. }) = (&mut desk.env.net, &mut self.arrivals);
+        let (net, Arrivals { waiting, admitted, rush_until, turns, .. }) = (&mut desk.env.net, &mut self.arrivals);
         // The repeat only shows that the source is still waiting, or finds our successor.
-        let wait = self.budget.next_turn(net, GIVE_UP).max(2 * OFFER_AGAIN);
+        let wait = turns.wait(net.now).clamp(2 * OFFER_AGAIN, GIVE_UP);
+        // Thousands that all came again at once would leave room for nothing else. One that would give up before its turn takes none.
+        turns.add(net.now, net.time_to_send(PUT_OFF_BYTES, PUT_OFF_SHARE), GIVE_UP + LATELY / 8);
         let (since, until) = (net.now, net.now + wait + OFFER_AGAIN);
         let new = Waiting { teller, source, player, vitals, offer: offer.clone(), since, until };
         match waiting.iter().position(|it| (it.player.id, it.teller.id) == (player.id, teller.id)) {
@@ -175,7 +182,7 @@ impl Coordinator {
         let is_paid_for = arrivals.debt.0 <= self.share_in(net, BURST) && !net.links.is_uplink_in_doubt(net.now);
         let bearable = (net.links.own_vitals().uplink_kbit / KBIT_EACH_UNTIL_RELIEVED) as usize;
         let holds_out = self.awaits_relief && self.audience.len() >= bearable;
-        let is_swamped = || holds_out || self.budget.is_swamped(net) || self.audience.is_swamped(net);
+        let is_swamped = || holds_out || self.pacing.is_swamped(net) || self.audience.is_swamped(net);
         (is_ordinary || is_paid_for) && (self.audience.len() < ALWAYS_ROOM || !is_swamped())
     }
 
@@ -196,7 +203,7 @@ impl Coordinator {
     /// The bytes that arrivals may take in this time.
     fn share_in(&self, net: &Net, span: Duration) -> usize {
         let kept_kbit = if self.relief.is_some() { RELIEF_KBIT } else { 0 };
-        let share = if matches!(self.capacity.load(), Load::Full { .. }) { SHARE_WHEN_FULL } else { SHARE };
+        let share = if matches!(self.load(), Load::Full { .. }) { SHARE_WHEN_FULL } else { SHARE };
         let kbit = (net.links.cautious_kbit() * share / 100).saturating_sub(kept_kbit).max(LEAST_KBIT);
         (span.as_micros() * u128::from(kbit) / 8_000) as usize
     }

@@ -10,7 +10,7 @@ use group::Configuration;
 use link::{Class, Vitals};
 use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
 
-use super::budget::{Budget, PACKET_OVERHEAD};
+use super::pacing::{Pacing, PACKET_OVERHEAD};
 use super::tree::{Parent, Tree};
 use crate::cell::{Post, State};
 use crate::feed::sign_pass;
@@ -87,6 +87,7 @@ pub(super) struct Offered {
     pub is_heavy: bool,
     /// Heavy, but well short of full, and with no newcomers to keep room for.
     pub is_steady: bool,
+    pub is_full: bool,
 }
 
 struct Watcher {
@@ -138,17 +139,17 @@ impl Audience {
         audience
     }
 
-    /// Calls as many players as the budget allows, and returns when it will allow more.
-    pub fn call_roll(&mut self, net: &mut Net, budget: &mut Budget) -> Time {
-        while !self.roll.is_empty() && budget.next_call(net) <= net.now {
+    /// Calls as many players as `pacing` allows, and returns when it will allow more.
+    pub fn call_roll(&mut self, net: &mut Net, pacing: &mut Pacing) -> Time {
+        while !self.roll.is_empty() && pacing.next_call(net) <= net.now {
             let Some(player) = self.roll.pop() else { break };
             if let Some(watcher) = self.watchers.get_mut(&player).filter(|watcher| watcher.vitals.is_none()) {
                 watcher.until = net.now + WATCH_LEASE;
-                budget.charge_call(net, player);
+                pacing.charge_call(net, player);
                 net.answer(&watcher.contact, self.cell, Answer::Lead(self.epoch));
             }
         }
-        if self.roll.is_empty() { Time::NEVER } else { budget.next_call(net) }
+        if self.roll.is_empty() { Time::NEVER } else { pacing.next_call(net) }
     }
 
     /// The relays, as the next coordinator should find them.
@@ -258,6 +259,7 @@ impl Audience {
         self.watchers.insert(contact.id, Watcher { contact, until: net.now + WATCH_LEASE, vitals: Some(vitals) });
         // Our own player reads the root's replicated view.
         if contact.id != net.me.id {
+            self.tree.root.datagram_limit = net.processor.limit_per_s();
             self.tree.note_root_backlog(net.now, net.links.backlog(Class::View));
             self.tree.join(net.now, contact.id, vitals, view_bytes, perch);
         }
@@ -311,7 +313,6 @@ impl Audience {
     /// Tells those of their places for whom the processor had no time, and returns when there is more to do.
     pub fn tend(&mut self, net: &mut Net) -> Time {
         if !self.tree.changed.is_empty() && net.now >= self.announce_at {
-            self.announce_at = net.now + ANNOUNCE_AGAIN;
             self.announce(net);
         }
         let announce_at = if self.tree.changed.is_empty() { Time::NEVER } else { self.announce_at };
@@ -347,11 +348,11 @@ impl Audience {
             // One quiet second moves nobody.
             let stream_kbit = self.stream_kbit.max(mean).max(least_stream_kbit(self.len()));
             // A cell that has been slowed down looks cheap, and a tree that was built for that would keep it slow.
-            let Offered { log_kbit, stream_kbit: offered_kbit, is_heavy, is_steady } = self.offered;
+            let Offered { log_kbit, stream_kbit: offered_kbit, is_heavy, is_steady, is_full } = self.offered;
             let coming = self.growth.1.max(0) as u32 * TREE_FORESIGHT / 16;
             let stream_kbit = stream_kbit.max(offered_kbit + offered_kbit * coming / self.len().max(1) as u32);
             (self.tree.other_kbit, self.tree.is_heavy) = (self.other_kbit.max(log_kbit), is_heavy);
-            self.tree.is_steady = is_steady;
+            (self.tree.is_steady, self.tree.is_full) = (is_steady, is_full);
             self.relay_kbit = self.tree.relay_kbit();
             self.tree.root = net.links.own_vitals();
             self.tree.rebalance(net.now, net.links.own_vitals().uplink_kbit, stream_kbit);
@@ -374,8 +375,9 @@ impl Audience {
         }
         changed.sort_by_key(|peer| (!self.relays.contains_key(peer), *peer));
         changed.dedup();
-        if let Some(turn) = net.processor.turn(net.now, MOVE_DATAGRAMS).filter(|&turn| turn < changed.len()) {
-            self.tree.changed = changed.split_off(turn);
+        let turn = 1 + ANNOUNCE_AGAIN.div_duration_f32(net.processor.time_for(net.now, MOVE_DATAGRAMS)).min(1e6) as usize;
+        if turn < changed.len() {
+            (self.tree.changed, self.announce_at) = (changed.split_off(turn), net.now + ANNOUNCE_AGAIN);
         }
         for peer in changed {
             let contact = self.watchers.get(&peer).map(|watcher| &watcher.contact).or(self.relays.get(&peer));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use group::{Group, Output, Standing};
 use wire::{CellId, PeerId, Time};
 
-use super::capacity::LEAST_COPIES;
+use super::load::LEAST_COPIES;
 use crate::message::{AppendTalk, Message, SIGNED_APPEND};
 use crate::net::Net;
 use crate::sizes::GROUP_SIZE;

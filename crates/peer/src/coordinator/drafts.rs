@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use wire::{Contact, Index, PeerId, PlayerId, Time};
 
-use super::budget::PACKET_OVERHEAD;
+use super::pacing::PACKET_OVERHEAD;
 use super::sessions::reply_in;
 use super::trials::Trial;
 use super::{Coordinator, Desk};
@@ -94,7 +94,7 @@ impl Coordinator {
         let bytes_a_second = watchers * self.audience.stream_kbit as usize * 1000 / 8;
         self.relief.is_none()
             && !self.audience.lacks_usual_rate()
-            && self.capacity.load() == Load::Light
+            && self.load() == Load::Light
             && net.time_to_send(bytes_a_second, SHARE) <= Duration::from_secs(1)
     }
 

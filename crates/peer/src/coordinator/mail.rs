@@ -27,7 +27,7 @@ impl Coordinator {
         }
         let members = desk.group.config().members.len() - 1;
         if desk.state.lead_to(posting.mail.to).is_some()
-            && (self.audience.len() <= 1 || self.budget.admits(net, from.id, posting.mail.action.len(), members))
+            && (self.audience.len() <= 1 || self.pacing.has_its_turn(net, from.id, posting.mail.action.len(), members))
         {
             self.judge_mail(desk, from, serial, posting, false);
         }

@@ -10,8 +10,6 @@ mod applied;
 mod arrivals;
 mod audience;
 mod births;
-mod budget;
-mod capacity;
 mod cascade;
 mod cuts;
 mod drafts;
@@ -19,19 +17,21 @@ mod early;
 mod exports;
 mod imports;
 mod invites;
+mod load;
 mod mail;
 mod moderation;
 mod neighbours;
 mod outbox;
+mod pacing;
 mod proposals;
 mod queue;
-mod rationing;
 mod reservations;
 mod sessions;
 mod snapshots;
 mod standby;
 mod switch;
 mod thaw;
+mod throttle;
 mod transfers;
 mod tree;
 mod trials;
@@ -49,8 +49,7 @@ use self::actions::Asking;
 use self::arrivals::Arrivals;
 use self::audience::Audience;
 use self::births::Birth;
-use self::budget::Budget;
-use self::capacity::Capacity;
+use self::pacing::Pacing;
 use self::cascade::Cascade;
 use self::drafts::Drafts;
 use self::early::EarlyActions;
@@ -68,10 +67,12 @@ use crate::cell::{Clock, Command, FencingToken, Login, Ordinal, RequestKey, Stat
 use crate::env::Env;
 use crate::feed::EventBatch;
 use crate::message::{CellMessage, CellRequest, Hint, ThawTalk};
+use crate::sizes::CROWD;
 
-/// Commands waiting to be proposed. Past the first figure a player may have two actions in, and past the second none.
-const CROWDED_QUEUE: usize = 512;
+/// Commands waiting to be proposed. Past this no action is taken.
 const FULL_QUEUE: usize = 4096;
+/// More than one hiccup of a healthy machine loses.
+const SUSPECT_LATENESS: Duration = Duration::from_millis(150);
 const MAX_AUDITS: usize = 16;
 /// Nobody knows where a rush will end, and an arrival costs as much as a hundred actions. So it is taken for a large crowd.
 const RUSH_FORECAST: usize = 1000;
@@ -139,11 +140,12 @@ pub(crate) struct Coordinator {
     arrivals: Arrivals,
     announcement: Announcement,
     queue: VecDeque<Command>,
+    queued_bytes: usize,
     /// When the queue must be proposed, even if it is empty. Commands that nobody waits for do not bring this forward.
     propose_by: Time,
-    budget: Budget,
-    rationing: rationing::Rationing,
-    capacity: Capacity,
+    pacing: Pacing,
+    throttle: throttle::Throttle,
+    traffic: load::Traffic,
     pub cascade: Cascade,
     drafts: Drafts,
     panics: trials::Panics,
@@ -184,6 +186,14 @@ impl Coordinator {
     /// `recent` are the last batches that this member applied, oldest first, which some watchers may have missed.
     pub fn new(desk: &mut Desk, recent: VecDeque<EventBatch>) -> Self {
         let (now, cell, epoch) = (desk.env.net.now, desk.state.id(), desk.group.epoch());
+        let (net, players) = (&mut desk.env.net, desk.state.game.present_count());
+        // The crowd may have buried our predecessor, and we may have no more processor time than it had.
+        let is_late = |it: &group::Member| {
+            net.links.lateness(now, it.contact.id) >= SUSPECT_LATENESS || net.site(it.contact.id).computing_ms(players) > 0
+        };
+        if players >= CROWD && desk.group.config().voters().any(is_late) {
+            net.doubt_processor(players as u32 * pacing::CALL_DATAGRAMS);
+        }
         let mut coordinator = Self {
             cell,
             epoch,
@@ -191,10 +201,11 @@ impl Coordinator {
             arrivals: Arrivals::default(),
             announcement: Announcement::default(),
             queue: VecDeque::new(),
+            queued_bytes: 0,
             propose_by: Time::NEVER,
-            rationing: Default::default(),
-            budget: Budget::new(now),
-            capacity: Capacity::default(),
+            pacing: Pacing::new(now),
+            throttle: Default::default(),
+            traffic: Default::default(),
             cascade: Cascade::default(),
             drafts: Drafts::default(),
             panics: Default::default(),
@@ -360,16 +371,16 @@ impl Coordinator {
     /// Does what is due, and returns when more will be.
     pub fn tend(&mut self, desk: &mut Desk) -> Time {
         self.send_drafts(desk);
-        self.review_capacity(desk);
+        self.review_load(desk);
         if let Some(lapsed) = self.audience.review(&mut desk.env.net, desk.group.config()) {
             lapsed.into_iter().for_each(|player| self.log_out(desk, player));
             let crew = self.audience.crew();
-            if crew != desk.state.crew && self.queue.len() < CROWDED_QUEUE {
+            if crew != desk.state.crew && self.queue.len() < FULL_QUEUE / 8 {
                 self.submit_casually(desk.env.net.now, Command::Crew(crew));
             }
         }
         self.announce_standby(desk);
-        let roll = self.audience.call_roll(&mut desk.env.net, &mut self.budget);
+        let roll = self.audience.call_roll(&mut desk.env.net, &mut self.pacing);
         let crossings = self.tend_crossings(desk).min(self.tend_arrivals(desk));
         let early = self.early.expire(&mut desk.env.net, self.cell);
         self.tend_exports(desk);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::{Contact, Time, encode};
 
-use super::budget::{Budget, entry_beside_relief};
+use super::pacing::{PACKET_OVERHEAD, Pacing, entry_beside_relief};
 use super::imports::{countersign, withhold_unvouched};
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Proposal};
@@ -18,7 +18,7 @@ const QUIET_RELAYED: Duration = Duration::from_millis(150);
 const CHUNKS_SPREAD: Duration = Duration::from_secs(3);
 const MAX_ENTRY_BYTES: usize = 8 << 10;
 /// Proposed and not yet committed.
-pub(super) const MAX_BACKLOG: u64 = 24;
+const MAX_BACKLOG: u64 = 24;
 
 impl Coordinator {
     pub(super) fn submit(&mut self, now: Time, command: Command) {
@@ -47,7 +47,8 @@ impl Coordinator {
 
     /// For a command that nobody waits for. It rides on the next entry.
     pub(super) fn submit_casually(&mut self, now: Time, command: Command) {
-        self.capacity.offered += wire::encoded_len(&command);
+        let bytes = wire::encoded_len(&command);
+        (self.traffic.offered, self.queued_bytes) = (self.traffic.offered + bytes, self.queued_bytes + bytes);
         self.queue.push_back(command);
         self.propose_by = self.propose_by.min(now + TICK_EVERY);
     }
@@ -58,7 +59,7 @@ impl Coordinator {
     }
 
     fn next_proposal(&self, desk: &Desk) -> Time {
-        let (last, stamped) = (self.budget.last_proposal(), self.stamped);
+        let (last, stamped) = (self.pacing.last_proposal(), self.stamped);
         let due = desk
             .state
             .game
@@ -69,8 +70,8 @@ impl Coordinator {
         let is_brisk = self.audience.has_relays() || self.had_events && self.audience.needs_signatures();
         let quiet = if is_brisk { QUIET_RELAYED } else { self.tick_interval(&desk.env.net) };
         let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + quiet) };
-        let opens_at = if self.awaits_relief { Budget::opens_beside_relief } else { Budget::opens_at };
-        self.propose_by.min(ticking).max(opens_at(&self.budget, &desk.env.net))
+        let opens_at = if self.awaits_relief { Pacing::opens_beside_relief } else { Pacing::opens_at };
+        self.propose_by.min(ticking).max(opens_at(&self.pacing, &desk.env.net))
     }
 
     pub(super) fn propose(&mut self, desk: &mut Desk) -> Time {
@@ -94,6 +95,7 @@ impl Coordinator {
             fits
         };
         let count = self.queue.iter().take_while(fits).count();
+        self.queued_bytes -= self.queue.iter().take(count).map(wire::encoded_len).sum::<usize>();
         let mut commands: Vec<_> = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
         let withheld = withhold_unvouched(desk, &mut commands);
         // An idle cell's image stays as it is.
@@ -109,8 +111,11 @@ impl Coordinator {
         let data = encode(&proposal);
 
         let copies = self.cascade.copies(desk.group);
-        self.capacity.proposed += data.len();
-        self.budget.charge_entry(&desk.env.net, data.len(), copies, self.audience.direct(), self.audience.len());
+        self.traffic.proposed += data.len();
+        let wait = self.pacing.wait(&desk.env.net, self.queued_bytes * copies);
+        self.throttle.on_entry(now, (data.len(), self.queued_bytes), wait);
+        self.pacing.on_entry(&desk.env.net, copies, self.audience.direct(), self.audience.len());
+        self.charge(&desk.env.net, (data.len() + PACKET_OVERHEAD) * copies);
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 

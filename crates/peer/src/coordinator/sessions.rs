@@ -3,7 +3,7 @@
 use link::Vitals;
 use wire::{Bug, CellId, Contact, Index, PeerId, PlayerId, Signature};
 
-use super::budget::{ARRIVAL_BYTES, SESSION_BYTES};
+use super::pacing::{ARRIVAL_BYTES, SESSION_BYTES};
 use super::{Coordinator, Desk, FULL_QUEUE, Question, Repeatable};
 use crate::cell::{Command, Login, SessionRecord, State, tree as family};
 use crate::env::Env;
@@ -105,7 +105,7 @@ impl Coordinator {
     /// The view, and the proof that the home's coordinator speaks for it, then overlap the commit that makes the avatar.
     pub(super) fn on_expect(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals, (home, hint): (CellId, Hint)) {
         let net = &mut desk.env.net;
-        if home != family::home_of(&net.world, player.id) || self.budget.is_swamped(net) {
+        if home != family::home_of(&net.world, player.id) || self.pacing.is_swamped(net) {
             return;
         }
         if hint.voters.is_empty() {
@@ -124,7 +124,7 @@ impl Coordinator {
     /// The handshake with the newcomer's home, and its witnesses, then overlap the newcomer's admission.
     pub(super) fn on_invited(&self, desk: &mut Desk, inviter: Contact, home: CellId) {
         let net = &mut desk.env.net;
-        if desk.state.game.is_present(inviter.id) && net.world.contains(home) && !self.budget.is_swamped(net) {
+        if desk.state.game.is_present(inviter.id) && net.world.contains(home) && !self.pacing.is_swamped(net) {
             desk.env.routes.warm(net, home);
         }
     }
@@ -140,9 +140,9 @@ impl Coordinator {
             self.charge_arrival(view_bytes);
         }
         if newcomer && self.audience.len() > 1 {
-            self.budget.charge(&desk.env.net, ARRIVAL_BYTES);
+            self.charge(&desk.env.net, ARRIVAL_BYTES);
         } else {
-            self.budget.charge(&desk.env.net, SESSION_BYTES);
+            self.charge(&desk.env.net, SESSION_BYTES);
         }
     }
 

@@ -70,6 +70,7 @@ pub(super) struct Tree {
     pub other_kbit: u32,
     pub is_heavy: bool,
     pub is_steady: bool,
+    pub is_full: bool,
     /// Nodes whose parent or duty has changed since this was last emptied.
     pub changed: Vec<PeerId>,
 }
@@ -116,6 +117,7 @@ impl Tree {
             other_kbit: 0,
             is_heavy: false,
             is_steady: false,
+            is_full: false,
             changed: Vec::new(),
         }
     }
@@ -481,8 +483,13 @@ impl Tree {
         match parent {
             Some(relay) => self.nodes.get(&relay).map_or(0, |node| self.relay_slots(node).max(2)),
             None => {
-                let streams =
-                    self.streams_in(self.root_kbit, if self.is_steady { STEADY_ROOT_SHARE } else { ROOT_SHARE });
+                // The root of a full cell narrows at each review, for each child costs the players actions.
+                let share = match (self.is_full, self.is_steady) {
+                    (true, _) => RELAY_SHARE,
+                    (_, true) => STEADY_ROOT_SHARE,
+                    _ => ROOT_SHARE,
+                };
+                let streams = self.streams_in(self.root_kbit, share);
                 let others =
                     (self.other_kbit / self.stream_kbit).max(if self.is_heavy { 0 } else { MEMBERS_AS_CHILDREN });
                 // In a crowd that needs relays anyway, more children of the root would only hold those up.

@@ -32,6 +32,11 @@ pub(crate) struct RateLimit {
 }
 
 impl RateLimit {
+    /// Whether it has had time to regain all its tokens.
+    pub fn is_rested(&self, now: Time, interval: Duration) -> bool {
+        now - self.at > interval.mul_f32(self.spent)
+    }
+
     /// A limit begins with one token, or a whole crowd would send a burst just when its cell is full.
     pub fn admits(&mut self, now: Time, interval: Duration, burst: u32) -> bool {
         let (elapsed, last_token) = (now - std::mem::replace(&mut self.at, now), burst as f32 - 1.0);

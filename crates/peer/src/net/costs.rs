@@ -34,13 +34,18 @@ pub(crate) struct Costs<'a> {
     crowd: usize,
     focus: Focus,
     voters: Vec<Site>,
+    counts_processors: bool,
 }
 
 impl<'a> Costs<'a> {
     /// Followers have no `focus`, so that all put the voters in one order for an election.
     pub fn new(net: &'a Net, config: &Configuration, crowd: usize, focus: Option<Focus>) -> Self {
         let voters = net.voter_sites(config);
-        Self { net, crowd, focus: focus.unwrap_or_else(|| Focus::amid(&voters)), voters }
+        Self { net, crowd, focus: focus.unwrap_or_else(|| Focus::amid(&voters)), voters, counts_processors: true }
+    }
+
+    pub fn with_processors(self, counts_processors: bool) -> Self {
+        Self { counts_processors, ..self }
     }
 
     pub fn of(&self, peer: PeerId) -> u32 {
@@ -51,17 +56,18 @@ impl<'a> Costs<'a> {
         }
     }
 
-    /// Milliseconds that an action would lose to this coordinator: to distance, and to its uplink.
+    /// Milliseconds that an action would lose to this coordinator: to distance, to its uplink and to its processor.
     pub fn of_site(&self, site: &Site) -> u32 {
         let trips_ms = self.focus.round_trip_ms(site) + site.commit_ms(&self.voters, self.voters.len() / 2 + 1);
         // A crowd is itself the load, so whoever has it would always look worse than its equals. A large one has more to lose by a
         // line that is overrun, or hard to call, than by distance.
         let trips_ms = if self.crowd >= LARGE_CROWD { trips_ms / 2 } else { trips_ms };
         let (way_ms, delay_ms) = match self.crowd >= CROWD {
-            true => (trips_ms + 2 * site.calling_ms() + site.computing_ms(self.crowd), site.vitals.delay_ms.saturating_sub(site.vitals.load_ms)),
+            true => (trips_ms + 2 * site.calling_ms(), site.vitals.delay_ms.saturating_sub(site.vitals.load_ms)),
             false => (trips_ms + site.calling_ms(), site.vitals.delay_ms),
         };
+        let computing_ms = if self.counts_processors && self.crowd >= CROWD { site.computing_ms(self.crowd) } else { 0 };
         // An action passes its coordinator's uplink twice.
-        way_ms + 2 * u32::from(delay_ms) + site.sending_ms(self.crowd)
+        way_ms + 2 * u32::from(delay_ms) + site.sending_ms(self.crowd) + computing_ms
     }
 }

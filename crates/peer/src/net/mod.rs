@@ -415,6 +415,12 @@ impl Net {
         self.links.set_datagram_limit(self.processor.limit_per_s());
     }
 
+    /// Much work is coming, and this peer may have time for only so many datagrams a second.
+    pub fn doubt_processor(&mut self, per_s: u32) {
+        self.processor.doubt(self.now, per_s);
+        self.links.warn_of_lateness(self.now);
+    }
+
     pub fn note(&mut self, note: Note) {
         self.effects.push(Effect::Note(note));
     }

@@ -24,9 +24,9 @@ const SHARE: f32 = 0.7;
 /// The shortage may pass, so the peer dares more and more: twice as much after this long, and nine times after twice as long.
 const DOUBLES_AFTER: Duration = Duration::from_secs(25);
 const REMEMBERED: Duration = Duration::from_secs(300);
-/// Partners raise the alarm over a peer that is silent for much longer.
-const TURN: Duration = Duration::from_millis(100);
-const LONGEST_DEBT: Duration = Duration::from_millis(500);
+/// The same for a limit that is only suspected.
+const DOUBT_DOUBLES_AFTER: Duration = Duration::from_millis(1000);
+const LONGEST_DEBT: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(crate) struct Processor {
@@ -36,6 +36,7 @@ pub(crate) struct Processor {
     span: Option<Span>,
     /// Datagrams a second, and when they were last too many.
     limit: Option<(f32, Time)>,
+    doubt: Option<(f32, Time)>,
     /// When the share will have had time for all that was handled.
     done_by: Time,
 }
@@ -65,11 +66,9 @@ impl Processor {
         if let Some(span) = self.span.take_if(|it| now - it.began >= SPAN && (it.late_turns > 1 || !is_late)) {
             self.judge(now, &span, after - span.datagrams);
         }
+        self.doubt.take_if(|(_, at)| now - *at > PAUSE);
         let handled = datagrams - after;
-        if let Some(per_s) = self.dared_per_s(now) {
-            let time = Duration::from_secs_f32(handled as f32 / (SHARE * per_s));
-            self.done_by = (self.done_by.max(now) + time).min(now + LONGEST_DEBT);
-        }
+        self.done_by = (self.done_by.max(now) + self.time_for(now, handled as u32)).min(now + LONGEST_DEBT);
         self.turn = (now, if now == last { before } else { after }, datagrams);
         if datagrams - self.turn.1 >= BURST || is_late || handled > 0 && self.done_by > now + TIMER {
             self.timer = Some(now + TIMER);
@@ -96,7 +95,8 @@ impl Processor {
     }
 
     fn dared_per_s(&self, now: Time) -> Option<f32> {
-        self.limit.map(|(per_s, at)| per_s * (1.0 + (now - at).div_duration_f32(DOUBLES_AFTER).powi(3)))
+        let grown = |(per_s, at): (f32, Time), span| per_s * (1.0 + (now - at).div_duration_f32(span).powi(3));
+        self.limit.map(|it| grown(it, DOUBLES_AFTER)).or(self.doubt.map(|it| grown(it, DOUBT_DOUBLES_AFTER)))
     }
 
     /// How long work that can be spread out should wait.
@@ -104,9 +104,14 @@ impl Processor {
         self.done_by - now
     }
 
-    /// How many jobs of so many `datagrams` it should begin at once, if there is a limit.
-    pub fn turn(&self, now: Time, datagrams: u32) -> Option<usize> {
-        self.dared_per_s(now).map(|per_s| (per_s * TURN.as_secs_f32()) as usize / datagrams as usize)
+    /// How long the share takes for so many datagrams. Zero if no limit is known.
+    pub fn time_for(&self, now: Time, datagrams: u32) -> Duration {
+        self.dared_per_s(now).map_or(Duration::ZERO, |per_s| Duration::from_secs_f32(datagrams as f32 / (SHARE * per_s)))
+    }
+
+    /// Takes `per_s` for the limit, and soon much more, unless its turns come late.
+    pub fn doubt(&mut self, now: Time, per_s: u32) {
+        self.doubt = Some((per_s as f32, now));
     }
 
     pub fn wake(&self) -> Time {

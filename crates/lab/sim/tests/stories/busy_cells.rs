@@ -89,9 +89,7 @@ fn so_it_does_with_long_writings_on_the_thinnest_line() {
     write_at_once(5, 16_000, 0.5);
 }
 
-/// Known issue 530.
 #[test]
-#[should_panic(expected = "actions ended otherwise")]
 fn so_it_does_behind_routers() {
     for seed in 1..=4 {
         let keys = format!("seed = {seed}\npeers.nat = [[0.5, 'open'], [0.25, 'cone'], [0.25, 'symmetric']]");

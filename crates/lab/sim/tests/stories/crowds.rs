@@ -144,9 +144,7 @@ fn a_crowd_soon_leaves_a_relay_whose_household_begins_to_upload() {
     assert_eq!(sim.status(relay).feeding, 0);
 }
 
-/// Known issue 621.
 #[test]
-#[should_panic(expected = "not within 3 s: another coordinates")]
 fn a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload() {
     let (mut longest, mut elections) = (Duration::ZERO, 0);
     for seed in 1..=4 {

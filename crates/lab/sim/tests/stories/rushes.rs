@@ -33,9 +33,7 @@ fn outcome(sim: &Sim, (player, id, sent): (PeerNo, ActionId, Time)) -> (Duration
     sim.transcript(player).replies.iter().find_map(of_it).expect("every action has an outcome")
 }
 
-/// Known issue 622: one sail is saved late.
 #[test]
-#[should_panic(expected = "seed 3: Saved")]
 fn a_rush_on_hosts_whose_lines_have_sagged_unseen_gets_a_strong_coordinator_and_nobody_waits_two_seconds() {
     for seed in 1..=4 {
         let (mut sim, island) = world(seed, "");

@@ -35,7 +35,6 @@ fn crowd() -> Sim {
 }
 
 #[test]
-#[should_panic(expected = "known issue 623")]
 fn a_crowd_does_not_bury_a_coordinator_that_is_short_of_processor_time_in_probes() {
     let mut sim = crowd();
     // A seventh of what the coordinator has been using.
@@ -45,22 +44,20 @@ fn a_crowd_does_not_bury_a_coordinator_that_is_short_of_processor_time_in_probes
     println!("{shares:?}");
     sim.peers().for_each(|peer| sim.starve(peer, u32::MAX));
     sim.assert_promises_kept();
-    assert!(shares.iter().all(|&share| share > 0.85), "known issue 623: only {shares:?} were saved");
+    assert!(shares.iter().all(|&share| share > 0.85), "only {shares:?} were saved");
 }
 
 #[test]
-#[should_panic(expected = "known issue K20")]
 fn nor_does_it_stall_as_the_shortage_begins() {
     let mut sim = crowd();
     assert!(share_saved(&mut sim) > 0.95, "the scene is not set");
     // So no heir has more time than the coordinator.
     sim.voters(SQUARE).into_iter().for_each(|voter| sim.starve(voter, 300));
     let shares = [(); 2].map(|()| share_saved(&mut sim));
-    assert!(shares.iter().all(|&share| share > 0.85), "known issue K20: only {shares:?} were saved");
+    assert!(shares.iter().all(|&share| share > 0.85), "only {shares:?} were saved");
 }
 
 #[test]
-#[should_panic(expected = "known issue K34")]
 fn a_crowd_on_a_machine_that_does_not_keep_up_misses_under_a_hundredth_of_its_sightings() {
     let mut sim = crowd();
     assert!(share_saved(&mut sim) > 0.95, "the scene is not set");
@@ -69,7 +66,7 @@ fn a_crowd_on_a_machine_that_does_not_keep_up_misses_under_a_hundredth_of_its_si
     sim.peers().for_each(|peer| sim.starve(peer, u32::MAX));
     let report = sim.conclude();
     assert!(report.violations().is_empty(), "{}", report.summary());
-    assert!(report.figure("seen_ms.p99").unwrap().is_finite(), "known issue K34: {}", report.json()["actions"]);
+    assert!(report.figure("seen_ms.p99").unwrap().is_finite(), "{}", report.json()["actions"]);
 }
 
 fn village(keys: &str) -> Sim {

@@ -6,7 +6,8 @@ use group::{Group, Standing};
 use link::Vitals;
 use wire::{Contact, PeerId};
 
-use super::handover::{Leadership, is_much_stronger, margin};
+use super::handover::{Leadership, is_much_stronger};
+use super::score::crowd_margin;
 use crate::coordinator::Coordinator;
 use crate::env::Env;
 use crate::host::membership::changes::{Membership, strong_seats};
@@ -78,7 +79,7 @@ impl Leadership {
         if is_changing && !is_urgent {
             return;
         }
-        let costs = members.costs(net, group, coordinator.forecast());
+        let costs = self.costs(members, net, group, coordinator.forecast());
         let voters = group.config().voters().map(|voter| voter.contact.id);
         let trusted = voters.filter(|&voter| voter == net.me.id || net.now >= self.handover_at);
         let mut rivals: Vec<_> = trusted
@@ -92,7 +93,7 @@ impl Leadership {
             .collect();
         rivals.sort_unstable();
         // Finding a standby is for whoever will stay.
-        let stays = rivals.first().is_some_and(|(best, _)| costs.of(net.me.id) <= best + margin(coordinator.crowd()));
+        let stays = rivals.first().is_some_and(|(best, _)| costs.of(net.me.id) <= best + crowd_margin(coordinator.crowd()));
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
         let (to_beat, rivals_kbit) = rivals.last().copied().unwrap_or_default();
         let outsiders = coordinator
@@ -113,7 +114,7 @@ impl Leadership {
         let best = costed.min_by_key(|(cost, contact, _)| (*cost, contact.id));
         // A stronger standby costs the players no handover. Distances waver, and would have us copy the cell again and again.
         let is_cheap = |kbit: u32| stays && !coordinator.is_heavily_loaded() && kbit / 3 >= rivals_kbit / 2;
-        let worth = |kbit| WORTH_A_SEAT + margin(if is_cheap(kbit) { 0 } else { coordinator.crowd() });
+        let worth = |kbit| WORTH_A_SEAT + crowd_margin(if is_cheap(kbit) { 0 } else { coordinator.crowd() });
         if let Some((_, contact, _)) = best.filter(|&(cost, _, kbit)| cost + worth(kbit) < to_beat) {
             self.relief = is_urgent.then_some(contact.id);
             members.recruiter.recruit_for_crowd(net, group, contact, is_urgent);

@@ -5,4 +5,5 @@ pub(super) mod handover;
 pub(super) mod held;
 pub(super) mod ousting;
 pub(super) mod reigns;
+mod score;
 pub(super) mod standby;

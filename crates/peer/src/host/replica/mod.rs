@@ -67,8 +67,6 @@ pub(super) struct Replica {
     awake: Option<Box<Awake>>,
     deferring: Option<Box<Deferring>>,
     pub controller: Option<Box<Controller>>,
-    /// Kept from one controller for the next.
-    overrun_at: Option<Time>,
     reigns: Reigns,
     pub newborns: Newborns,
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
@@ -150,7 +148,6 @@ impl Replica {
             awake: None,
             deferring: None,
             controller: None,
-            overrun_at: None,
             reigns: Reigns::default(),
             newborns: Newborns::default(),
             repairing_since: None,
@@ -368,7 +365,6 @@ impl Replica {
     fn drop_controller(&mut self, env: &mut Env) {
         if let Some(controller) = self.controller.take() {
             env.net.note(Note::SteppedDown { cell: self.cell, epoch: controller.epoch });
-            self.overrun_at = controller.lead.overrun_at;
             controller.members.recruiter.disband(&mut env.net);
         }
     }

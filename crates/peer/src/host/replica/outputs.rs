@@ -111,8 +111,7 @@ impl Replica {
                 Output::Elected { epoch, handover } => {
                     self.drop_controller(env);
                     let orphans = if handover { 0 } else { self.crowd() };
-                    let mut lead = Leadership::new(env.net.now, cell, orphans, self.overrun_at);
-                    lead.follows_a_short_reign = self.reigns.last_was_short();
+                    let lead = Leadership::new(env.net.now, cell, orphans, self.reigns.hold_down());
                     let controller = Controller::new(env.net.now, cell, epoch, lead);
                     self.controller = Some(Box::new(controller));
                     env.net.note(Note::Elected { cell, epoch, handover });

@@ -1,0 +1,123 @@
+//! One score for each possible coordinator of a cell, and the one margin by which a successor must be better.
+//!
+//! A score is the milliseconds that an action would lose: to distance, disks, the uplink and the processor. The strain that the cell
+//! itself puts on its coordinator would follow it to any equal, so that is left out. [`reigns`](super::reigns) has the hold-down.
+
+use std::time::Duration;
+
+use group::{Group, Member, Standing};
+use link::Vitals;
+use wire::PeerId;
+
+use super::handover::{Leadership, is_much_stronger};
+use super::reigns::HOLD_DOWN;
+use crate::host::membership::changes::Membership;
+use crate::host::membership::strained::STRAINED_COST;
+use crate::net::{Costs, Net};
+use crate::sizes::CROWD;
+
+/// A successor must save this many milliseconds, which is more than its figures waver by, and one more for every so many players
+/// who would have to find it.
+const MARGIN: (u32, u32) = (6, 30);
+/// Where most disks take longer than this to sync, it must save more.
+const QUICK_SYNC: Duration = Duration::from_millis(60);
+/// A peer that sends this much is given no more small cells, and one that sends half as much again hands some on. So few
+/// have more than a sagging line could carry. A larger cell would take that very load along, and come back.
+pub(super) const BUSY_KBIT: u32 = 300;
+pub(super) const SMALL_CELL: usize = 3;
+const BUSY_MS: u32 = 25;
+/// A forwarder gives others only a quarter of its line. So this counts against a hidden peer, if the cell takes more than that.
+const FORWARDED_MS: u32 = 250;
+/// A thinner line takes seconds over a handover, and is strained by any cell.
+const THIN_KBIT: u32 = 1000;
+
+pub(super) struct Scores<'a> {
+    lead: &'a Leadership,
+    members: &'a Membership,
+    net: &'a Net,
+    group: &'a Group,
+    crowd: usize,
+    costs: Costs<'a>,
+}
+
+impl Scores<'_> {
+    pub fn of(&self, peer: PeerId) -> u32 {
+        // One at its owner's limit would only hand the cell on again.
+        if self.members.strained.has(self.net.now, peer) {
+            return STRAINED_COST;
+        }
+        self.with(peer, self.crowd <= SMALL_CELL && self.net.vitals(peer).busy_kbit() > BUSY_KBIT)
+    }
+
+    pub fn own(&self, is_busy: bool) -> u32 {
+        let (net, lead) = (self.net, self.lead);
+        let score = self.with(net.me.id, is_busy);
+        // A crowd's cost already leaves its load out.
+        if self.crowd >= CROWD || !lead.would_strain_any(net, self.group) && !lead.is_held_down(net, self.group) {
+            return score;
+        }
+        // Such readings waver, so only a way round the forwarders is a sure gain.
+        if self.fills_forwarders(net.me.id) { score.saturating_sub(2 * u32::from(net.links.own_vitals().delay_ms)) } else { 0 }
+    }
+
+    fn with(&self, peer: PeerId, is_busy: bool) -> u32 {
+        self.costs.of(peer) + BUSY_MS * u32::from(is_busy) + FORWARDED_MS * u32::from(self.fills_forwarders(peer))
+    }
+
+    fn fills_forwarders(&self, peer: PeerId) -> bool {
+        let (net, vitals) = (self.net, self.net.vitals(peer));
+        let is_forwarded = |it: &Member| it.contact.id != peer && vitals.needs_forwarder(&net.vitals(it.contact.id));
+        self.crowd < CROWD && self.lead.is_the_load(net) && self.group.config().voters().any(is_forwarded)
+    }
+}
+
+impl Leadership {
+    pub(super) fn scores<'a>(&'a self, members: &'a Membership, net: &'a Net, group: &'a Group, crowd: usize) -> Scores<'a> {
+        Scores { lead: self, members, net, group, crowd, costs: self.costs(members, net, group, crowd) }
+    }
+
+    /// A peer learns of its processor's limit only by reaching it. Once several in a row have, the next is taken to be no better.
+    pub(super) fn costs<'a>(&self, members: &Membership, net: &'a Net, group: &Group, crowd: usize) -> Costs<'a> {
+        let limited = group.config().voters().filter(|it| net.site(it.contact.id).computing_ms(crowd) > 0);
+        members.costs(net, group, crowd).with_processors(net.now >= self.held_until || limited.count() <= 2)
+    }
+
+    pub(super) fn margin(&self, net: &Net) -> u32 {
+        // An election is two writes in series, in which nothing is saved.
+        crowd_margin(self.watchers) + net.links.typical_sync().saturating_sub(QUICK_SYNC).as_millis() as u32 / 2
+    }
+
+    fn is_the_load(&self, net: &Net) -> bool {
+        let uplink_kbit = net.links.own_vitals().uplink_kbit;
+        uplink_kbit > 0 && self.traffic_kbit > uplink_kbit / 4 && !net.links.is_uplink_shared()
+    }
+
+    /// Whether this cell is what fills our line, and would leave no other voter's much more to spare.
+    pub fn would_strain_any(&self, net: &Net, group: &Group) -> bool {
+        let Vitals { uplink_kbit, spare_kbit, .. } = net.links.own_vitals();
+        let has_room =
+            |it: &Member| net.vitals(it.contact.id).spare_kbit > self.traffic_kbit + spare_kbit + uplink_kbit / 3;
+        self.is_the_load(net) && !group.config().voters().any(has_room)
+    }
+
+    /// Whether our strain is for now taken to be the cell's own. Where no voter has a better line, each reign begins so.
+    fn is_held_down(&self, net: &Net, group: &Group) -> bool {
+        let ours = net.links.own_vitals();
+        let voters = || group.config().voters().map(|it| it.contact.id);
+        let is_new = group.reigning_since().is_some_and(|since| net.now - since < HOLD_DOWN);
+        if is_new && !voters().any(|it| net.standing(it) == Standing::Up && !net.vitals(it).is_strained()) {
+            return true;
+        }
+        let are_thin = ours.uplink_kbit < THIN_KBIT && voters().all(|it| net.vitals(it).uplink_kbit < ours.uplink_kbit * 3 / 2);
+        let is_held = match self.watchers > SMALL_CELL {
+            true => are_thin || net.now < self.held_until && ours.is_strained(),
+            false => are_thin && is_new,
+        };
+        is_held && !net.links.is_uplink_shared() && !voters().any(|it| is_much_stronger(net, it))
+    }
+}
+
+/// The part of the margin that the players cause.
+pub(super) fn crowd_margin(watchers: usize) -> u32 {
+    MARGIN.0 + watchers as u32 / MARGIN.1
+}
