@@ -128,11 +128,10 @@ impl Vitals {
 
     /// The round trip to expect between two peers, without queues, and through a forwarder if their routers need one.
     pub fn round_trip_ms(&self, other: &Self) -> Option<u32> {
-        Some(self.location?.round_trip_ms(other.location?) + Self::FORWARDER_MS * u32::from(self.needs_forwarder(other)))
-    }
-
-    pub fn needs_forwarder(&self, other: &Self) -> bool {
-        self.reach.is_hidden() && other.reach.is_hidden() && [self.reach, other.reach].contains(&Reach::Symmetric)
+        let is_forwarded = self.reach.is_hidden()
+            && other.reach.is_hidden()
+            && (self.reach == Reach::Symmetric || other.reach == Reach::Symmetric);
+        Some(self.location?.round_trip_ms(other.location?) + Self::FORWARDER_MS * u32::from(is_forwarded))
     }
 
     /// What it sends that cannot wait.

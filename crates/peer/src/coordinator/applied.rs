@@ -3,7 +3,6 @@
 use protocol::Outcome;
 use wire::{Index, PlayerId, Version};
 
-use super::load::LEAST_FAN_OUT;
 use super::outbox::OutboxItem;
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::Rare;
@@ -35,7 +34,7 @@ impl Coordinator {
             let bytes = self.audience.count_published(net.now, bytes);
             self.charge(net, bytes * self.audience.direct());
             if self.audience.len() >= CROWD && self.audience.has_relays() {
-                self.pacing.charge_relays(net.now, bytes * LEAST_FAN_OUT, self.audience.relay_kbit);
+                self.charge_relays(net.now, bytes);
             }
             self.root_feed(desk);
         }

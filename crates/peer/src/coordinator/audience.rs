@@ -352,7 +352,11 @@ impl Audience {
             let coming = self.growth.1.max(0) as u32 * TREE_FORESIGHT / 16;
             let stream_kbit = stream_kbit.max(offered_kbit + offered_kbit * coming / self.len().max(1) as u32);
             (self.tree.other_kbit, self.tree.is_heavy) = (self.other_kbit.max(log_kbit), is_heavy);
-            (self.tree.is_steady, self.tree.is_full) = (is_steady, is_full);
+            self.tree.is_steady = is_steady;
+            // Each child of a full cell's root costs the players actions. So it narrows, and widens again only step by step.
+            let children = self.tree.root_children().min(self.tree.most_root_children);
+            self.tree.most_root_children =
+                if is_full { children / 2 } else { self.tree.most_root_children.saturating_mul(2).max(1) };
             self.relay_kbit = self.tree.relay_kbit();
             self.tree.root = net.links.own_vitals();
             self.tree.rebalance(net.now, net.links.own_vitals().uplink_kbit, stream_kbit);

@@ -9,7 +9,7 @@ use group::{Member, Standing};
 use wire::Time;
 
 use super::audience::Offered;
-use super::pacing::MAX_SPACING;
+use super::pacing::{MAX_SPACING, PACKET_OVERHEAD};
 use super::throttle::{Reserve, Situation, WINDOW};
 use super::{Coordinator, Desk};
 use crate::message::Load;
@@ -36,7 +36,7 @@ const PACKETS: f32 = 1.08;
 /// With one, a follower's death would stop all commits.
 pub(super) const LEAST_COPIES: usize = 2;
 /// With fewer children to the root, or to a relay, the tree would be too deep to show an action within half a second.
-pub(super) const LEAST_FAN_OUT: usize = 4;
+const LEAST_FAN_OUT: usize = 4;
 /// Several learners share what one would need, and all fall further behind. So they get more once voters have lacked for this long.
 const SLOW_REPAIR: Duration = Duration::from_secs(15);
 
@@ -44,7 +44,7 @@ const SLOW_REPAIR: Duration = Duration::from_secs(15);
 pub(super) struct Traffic {
     /// In this window: the bytes of commands, of those proposed, and of events.
     pub offered: usize,
-    pub proposed: usize,
+    proposed: usize,
     pub published: usize,
     /// Smoothed, and as offered.
     log_kbit: f32,
@@ -52,7 +52,9 @@ pub(super) struct Traffic {
     lately: (f32, f32),
     is_heavy: bool,
     is_very_heavy: bool,
-    lacks_processor: bool,
+    pub lacks_processor: bool,
+    /// Learners.
+    lagging: usize,
     /// Since when the group has lacked voters.
     short_since: Option<Time>,
 }
@@ -90,6 +92,22 @@ impl Coordinator {
         self.throttle.charge(net, bytes);
     }
 
+    /// Counts a batch that the relays have to pass on.
+    pub(super) fn charge_relays(&mut self, now: Time, bytes: usize) {
+        let time = Duration::from_micros((bytes * LEAST_FAN_OUT) as u64 * 8_000 / u64::from(self.audience.relay_kbit.max(1)));
+        self.pacing.charge_relays(now, time);
+        self.throttle.charge_relays(time);
+    }
+
+    /// Counts an entry. The copies for learners who lag come out of the reserve.
+    pub(super) fn charge_entry(&mut self, net: &Net, bytes: usize, copies: usize) {
+        self.traffic.proposed += bytes;
+        self.throttle.on_entry(bytes, self.queued_bytes, self.pacing.wait(net, self.queued_bytes * copies));
+        self.pacing.on_entry(net, copies, self.audience.direct(), self.audience.len());
+        self.pacing.charge(net, (bytes + PACKET_OVERHEAD) * copies);
+        self.throttle.charge(net, (bytes + PACKET_OVERHEAD) * copies.saturating_sub(self.traffic.lagging));
+    }
+
     /// It needs no timer, since a cell with any load is tended many times in a window.
     pub(super) fn review_load(&mut self, desk: &mut Desk) {
         let (net, players) = (&desk.env.net, self.audience.len());
@@ -101,11 +119,12 @@ impl Coordinator {
         let (reserve, is_calling_roll) = (self.reserve_needed(desk, is_pouring_in), self.audience.is_calling_roll());
         self.throttle.review(net.now, &Situation { players, reserve, is_pouring_in, is_calling_roll });
         if players >= CROWD && net.links.own_vitals().uplink_kbit > 0 {
-            return self.lay_out_crowd(desk, span, is_pouring_in);
+            return self.lay_out_crowd(desk, span, reserve, is_pouring_in);
         }
         let undecided = self.undecided.values().map(Vec::len).sum();
         self.cascade.review_among_few(net, desk.group, actions, span, undecided);
         (self.traffic, self.audience.offered) = Default::default();
+        self.pacing.spacing = (Duration::ZERO, MAX_SPACING);
         desk.group.expect_log_kbit(0);
     }
 
@@ -117,14 +136,15 @@ impl Coordinator {
         };
         let since = &mut self.traffic.short_since;
         *since = (config.voters().count() < GROUP_SIZE).then(|| since.unwrap_or(net.now));
-        match config.members.iter().any(lags) {
+        self.traffic.lagging = config.members.iter().filter(|it| lags(it)).count();
+        match self.traffic.lagging > 0 {
             true if since.is_some_and(|since| net.now - since >= SLOW_REPAIR) => Reserve::Most,
             false if !is_pouring_in && self.audience.len() >= CROWD => Reserve::Least,
             _ => Reserve::Some,
         }
     }
 
-    fn lay_out_crowd(&mut self, desk: &mut Desk, span: Duration, is_pouring_in: bool) {
+    fn lay_out_crowd(&mut self, desk: &mut Desk, span: Duration, reserve: Reserve, is_pouring_in: bool) {
         let (net, traffic, config) = (&desk.env.net, &mut self.traffic, desk.group.config());
         let log_kbit = std::mem::take(&mut traffic.offered) as f32 * 8.0 / span.as_millis() as f32;
         traffic.log_kbit += (log_kbit - traffic.log_kbit) / if log_kbit > traffic.log_kbit { 3.0 } else { 6.0 };
@@ -134,8 +154,10 @@ impl Coordinator {
         traffic.lacks_processor = net.site(net.me.id).computing_ms(self.audience.len()) > 0;
 
         let spacing = Duration::from_secs_f32((ENTRY_KBIT / traffic.log_kbit.max(1.0)).min(1.0));
-        self.pacing.max_spacing = spacing.clamp(LEAST_SPACING, MAX_SPACING);
-        let haste = MAX_SPACING.div_duration_f32(self.pacing.max_spacing);
+        let spacing = spacing.clamp(LEAST_SPACING, MAX_SPACING);
+        // A small crowd has its entries sooner, unless their headers would take the place of actions.
+        self.pacing.spacing = (if traffic.is_very_heavy { spacing } else { Duration::ZERO }, spacing);
+        let haste = MAX_SPACING.div_duration_f32(spacing);
         let (followers, majority) = (config.members.len() - 1, config.majority() - 1);
         let uplink_kbit = net.links.own_vitals().uplink_kbit as f32;
         let usable_kbit = USABLE * uplink_kbit - (HEADERS_KBIT * haste).min(USABLE * uplink_kbit / 3.0);
@@ -155,7 +177,9 @@ impl Coordinator {
             (true, _) => majority.max(LEAST_COPIES),
             _ => followers,
         };
-        self.cascade.review(net, desk.group, wished, traffic.log_kbit as u32);
+        // A burst that the cell will not carry must not make the followers' lines seem too thin to pass the log on.
+        let carried_kbit = usable_kbit / (LEAST_COPIES as f32 + LEAST_FAN_OUT as f32 * event_ratio);
+        self.cascade.review(net, desk.group, wished, traffic.log_kbit.min(carried_kbit) as u32);
         desk.group.expect_log_kbit(traffic.log_kbit as u32);
 
         let (copies, events_kbit) = (self.cascade.copies(desk.group), traffic.log_kbit * event_ratio * PACKETS);
@@ -164,9 +188,9 @@ impl Coordinator {
             stream_kbit: (events_kbit + (SEALS_KBIT * haste).min(4.0 * events_kbit)) as u32,
             is_heavy: traffic.is_heavy,
             is_steady: is_settled && traffic.is_heavy && !traffic.is_very_heavy,
-            is_full,
+            is_full: self.throttle.is_pressed(net.now),
         };
-        let (queue, load, wait) = (self.queue.len(), self.load(), self.pacing.wait(net, 0));
-        tracing::debug!(cell = self.cell.0, uplink_kbit, log_kbit, event_ratio, copies, queue, ?wait, is_full, ?load);
+        let (queue, load, (wait, fill)) = (self.queue.len(), self.load(), self.throttle.readings());
+        tracing::debug!(cell = self.cell.0, uplink_kbit, log_kbit, event_ratio, copies, queue, ?wait, fill, ?reserve, is_full, ?load);
     }
 }

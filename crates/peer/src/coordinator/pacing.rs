@@ -62,7 +62,8 @@ impl Backlog {
 #[derive(Default)]
 pub(super) struct Pacing {
     proposed: Time,
-    pub max_spacing: Duration,
+    /// The least and the most, for the sake of company.
+    pub spacing: (Duration, Duration),
     spaced_until: Time,
     longest_for_processor: Duration,
     /// Of the cell's share of the uplink, of the weakest relay's, and of the roll's.
@@ -77,7 +78,7 @@ pub(super) struct Pacing {
 
 impl Pacing {
     pub fn new(now: Time) -> Self {
-        Self { proposed: now, max_spacing: MAX_SPACING, ..Self::default() }
+        Self { proposed: now, spacing: (Duration::ZERO, MAX_SPACING), ..Self::default() }
     }
 
     pub fn last_proposal(&self) -> Time {
@@ -91,9 +92,8 @@ impl Pacing {
         self.traffic_kbit = (self.traffic_kbit(net.now) + bytes as f32 * 8.0 / LATELY.as_millis() as f32, net.now);
     }
 
-    /// A relay that can give `kbit` has to pass on so many `bytes`.
-    pub fn charge_relays(&mut self, now: Time, bytes: usize, kbit: u32) {
-        self.relays.add(now, Duration::from_micros(bytes as u64 * 8_000 / u64::from(kbit.max(1))), 2 * LONGEST_DEBT);
+    pub fn charge_relays(&mut self, now: Time, time: Duration) {
+        self.relays.add(now, time, LONGEST_DEBT);
     }
 
     pub fn traffic_kbit(&self, now: Time) -> f32 {
@@ -108,12 +108,7 @@ impl Pacing {
             true => net.wait().max(owed.min(BURST)) + net.time_to_send(queued, SHARE),
             false => Duration::ZERO,
         };
-        for_line.max(self.relays.wait(net.now)).max(self.wait_for_processor(net))
-    }
-
-    /// Fewer entries are the first cure for that.
-    fn wait_for_processor(&self, net: &Net) -> Duration {
-        net.processor.wait(net.now).saturating_sub(LONGEST_WAIT)
+        for_line.max(self.relays.wait(net.now)).max(net.processor.lapse(net.now))
     }
 
     /// When the next player may be called.
@@ -134,7 +129,7 @@ impl Pacing {
     pub fn on_entry(&mut self, net: &Net, members: usize, children: usize, watchers: usize) {
         let headers = net.time_to_send(PACKET_OVERHEAD * (members + children), HEADER_SHARE);
         self.proposed = net.now;
-        self.spaced_until = net.now + (SPACING_EACH * watchers as u32).min(self.max_spacing).max(headers);
+        self.spaced_until = net.now + (SPACING_EACH * watchers as u32).clamp(self.spacing.0, self.spacing.1).max(headers);
         self.longest_for_processor = (PROCESSOR_SPACING_EACH * watchers as u32).min(LONGEST_WAIT);
     }
 
@@ -170,7 +165,7 @@ impl Pacing {
     }
 
     pub fn is_swamped(&self, net: &Net) -> bool {
-        self.line.wait(net.now).max(net.wait()).max(self.wait_for_processor(net)) > SWAMPED
+        self.line.wait(net.now).max(net.wait()) > SWAMPED || net.processor.lapse(net.now) > LONGEST_WAIT
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::{Contact, Time, encode};
 
-use super::pacing::{PACKET_OVERHEAD, Pacing, entry_beside_relief};
+use super::pacing::{Pacing, entry_beside_relief};
 use super::imports::{countersign, withhold_unvouched};
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Proposal};
@@ -49,6 +49,7 @@ impl Coordinator {
     pub(super) fn submit_casually(&mut self, now: Time, command: Command) {
         let bytes = wire::encoded_len(&command);
         (self.traffic.offered, self.queued_bytes) = (self.traffic.offered + bytes, self.queued_bytes + bytes);
+        self.throttle.on_command(bytes);
         self.queue.push_back(command);
         self.propose_by = self.propose_by.min(now + TICK_EVERY);
     }
@@ -111,11 +112,7 @@ impl Coordinator {
         let data = encode(&proposal);
 
         let copies = self.cascade.copies(desk.group);
-        self.traffic.proposed += data.len();
-        let wait = self.pacing.wait(&desk.env.net, self.queued_bytes * copies);
-        self.throttle.on_entry(now, (data.len(), self.queued_bytes), wait);
-        self.pacing.on_entry(&desk.env.net, copies, self.audience.direct(), self.audience.len());
-        self.charge(&desk.env.net, (data.len() + PACKET_OVERHEAD) * copies);
+        self.charge_entry(&desk.env.net, data.len(), copies);
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 

@@ -40,7 +40,11 @@ impl Coordinator {
                 self.audience.touch(now, player);
                 return;
             }
-            match stays_put {
+            // One who only renews the proof of a view needs no place either.
+            let is_placed = self.traffic.lacks_processor
+                && self.audience.is_enrolled(player.id)
+                && perch.is_some_and(|relay| self.audience.would_leave_under(player.id, relay));
+            match stays_put || is_placed {
                 true => self.audience.take_in(&desk.env.net, player, vitals, 0, perch),
                 false => self.enrol(desk, player, vitals, perch),
             }

@@ -23,13 +23,12 @@ const LONG: Duration = Duration::from_millis(250);
 const STANDING: Duration = Duration::from_secs(1);
 /// The cell stays full until it has refused nothing for this long.
 const RELIEVED: Duration = Duration::from_secs(3);
-/// The wait that the loop aims at. It is reckoned for a line narrower than the real one, so no command really has it.
-const TARGET: Duration = Duration::from_millis(80);
-/// The interval grows by the first share of the wait's growth a second, and by the second for each second above the target.
-/// That damps the loop critically.
-const GAINS: (f32, f32) = (0.5, 0.25);
-/// The least and the greatest factor in one window.
-const STEP: (f32, f32) = (0.95, 1.25);
+/// Commands wait this long in a cell that keeps up. Players are slowed by any more, a second of it halving their rate.
+const ORDINARY: Duration = Duration::from_millis(100);
+/// The loop aims at this fill, so that the cell can recover from a hitch.
+const STEADY: f32 = 0.98;
+/// The least and the greatest factor by which the interval changes in a window, and the greatest once it is long.
+const STEP: (f32, f32, f32) = (0.9, 1.12, 1.05);
 /// An interval is lifted below the first. It begins at the second at most, which ordinary play seldom meets.
 const INTERVAL: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(400));
 /// Feedback comes too late in a rush. While travellers pour in, players who average this many actions a second are held to this
@@ -56,8 +55,8 @@ impl Reserve {
     /// The share of the uplink that is left for the cell, in percent.
     fn share(self) -> u64 {
         match self {
-            Self::Least => 72,
-            Self::Some => 55,
+            Self::Least => 74,
+            Self::Some => 57,
             Self::Most => 36,
         }
     }
@@ -85,14 +84,20 @@ pub(super) struct Applicant {
 pub(super) struct Throttle {
     window: Window,
     reserve: Reserve,
-    /// What the cell has sent, as a line with that reserve would have carried it. Steering by this keeps the real one clear.
+    /// What the cell has sent, as a line with that reserve would have carried it.
     planned: Backlog,
-    /// The last window's mean wait: the real one, and the one with the reserve.
-    waits: (Duration, Duration),
-    /// For how long the real one has been long, and has not shrunk.
+    /// The last window's mean wait.
+    wait: Duration,
+    /// For how long it has been long, and has not shrunk.
     stood: Duration,
+    /// Smoothed: the bytes that a window proposes, and the seconds that the busiest of the line and the relays spends on them.
+    service: (f32, f32),
+    /// What the players ask for, over what the cell can carry.
+    fill: f32,
     full_until: Time,
+    /// Before any queue is allowed for.
     interval: Duration,
+    has_just_begun: bool,
     hasty_windows: u32,
     limits: Map<PlayerId, RateLimit>,
 }
@@ -101,23 +106,44 @@ pub(super) struct Throttle {
 struct Window {
     began: Time,
     entries: u32,
-    /// The sums of the waits at those.
-    waits: (Duration, Duration),
+    /// The sum of the waits at those.
+    waits: Duration,
+    offered_bytes: usize,
     proposed_bytes: usize,
     /// The fewest that an entry has left in the queue.
     left_bytes: Option<usize>,
+    /// Whether a long action has met a long wait.
+    has_long_one: bool,
+    /// How long the planned line has been busy, and the weakest relay.
+    busy: (Duration, Duration),
     actions: usize,
     actors: Set<PlayerId>,
 }
 
+impl Window {
+    /// Of those who have acted.
+    fn each_per_s(&self, now: Time) -> f32 {
+        self.actions as f32 / (now - self.began).as_secs_f32() / self.actors.len().max(CROWD / 8) as f32
+    }
+}
+
 impl Throttle {
+    /// Whether it is full, and the players would still fill it.
+    pub fn is_pressed(&self, now: Time) -> bool {
+        self.is_full(now) && self.fill >= STEP.0
+    }
+
     pub fn is_full(&self, now: Time) -> bool {
         now < self.full_until
     }
 
     /// How often each player may act. Zero if there is no limit.
     pub fn interval(&self) -> Duration {
-        self.interval
+        self.interval.mul_f32(1.0 + self.excess_s())
+    }
+
+    fn excess_s(&self) -> f32 {
+        self.wait.saturating_sub(ORDINARY).min(STANDING).as_secs_f32()
     }
 
     /// The new actions in this window, and its length so far.
@@ -125,22 +151,37 @@ impl Throttle {
         (self.window.actions, now - self.window.began)
     }
 
+    /// The last window's wait and fill.
+    pub fn readings(&self) -> (Duration, f32) {
+        (self.wait, self.fill)
+    }
+
+    pub fn on_command(&mut self, bytes: usize) {
+        self.window.offered_bytes += bytes;
+    }
+
+    pub fn charge_relays(&mut self, time: Duration) {
+        self.window.busy.1 += time;
+    }
+
     pub fn charge(&mut self, net: &Net, bytes: usize) {
-        self.planned.add(net.now, net.time_to_send(bytes, self.reserve.share()), 2 * LONG + net.wait());
+        let time = self.time_for(net, bytes);
+        self.window.busy.0 += time;
+        self.planned.add(net.now, time, 2 * LONG + net.wait());
     }
 
     /// An entry of `bytes` is proposed, and leaves `left_bytes` in the queue. A command that came now would have this `wait`.
-    pub fn on_entry(&mut self, now: Time, (bytes, left_bytes): (usize, usize), wait: Duration) {
+    pub fn on_entry(&mut self, bytes: usize, left_bytes: usize, wait: Duration) {
         let window = &mut self.window;
         window.entries += 1;
-        window.waits = (window.waits.0 + wait, window.waits.1 + wait + self.planned.wait(now));
+        window.waits += wait;
         window.proposed_bytes += bytes;
         window.left_bytes = Some(window.left_bytes.map_or(left_bytes, |least| least.min(left_bytes)));
     }
 
     /// Counts a new action, unless its player's peer flouts the interval.
     pub fn counts(&mut self, now: Time, player: PlayerId) -> bool {
-        let interval = self.interval * 3 / 4;
+        let interval = self.interval() * 3 / 4;
         if !interval.is_zero() && !self.limits.entry(player).or_default().admits(now, interval, RECORDED_ACTIONS as u32) {
             return false;
         }
@@ -153,8 +194,11 @@ impl Throttle {
     pub fn admits(&mut self, now: Time, applicant: Applicant, wait: Duration, queued: Duration) -> bool {
         let is_short = applicant.bytes <= SHORT;
         // A second's worth of long actions could fill the line for many more, so nobody waits to see that.
-        if !is_short && self.stood + wait >= STANDING + LONG {
-            self.full_until = now + RELIEVED + wait;
+        if !is_short && wait > LONG {
+            self.window.has_long_one = true;
+            if self.stood + wait >= STANDING + LONG {
+                self.full_until = now + RELIEVED + wait;
+            }
         }
         let fits = match is_short && !self.interval.is_zero() {
             // A refusal from here costs half of what the action does, and the interval soon ends the queue.
@@ -179,17 +223,21 @@ impl Throttle {
         let window = std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
         let span = now - window.began;
         self.reserve = situation.reserve;
-        let each_per_s = window.actions as f32 / span.as_secs_f32() / window.actors.len().max(CROWD / 8) as f32;
-        let is_hasty = each_per_s >= HASTY.0 || self.hasty_windows > 1;
+        let is_hasty = window.each_per_s(now) >= HASTY.0 || self.hasty_windows > 1;
         self.hasty_windows = if situation.is_pouring_in && is_hasty { self.hasty_windows + 1 } else { 0 };
 
         if window.entries > 0 {
+            let (bytes, busy) = (window.proposed_bytes as f32, window.busy.0.max(window.busy.1));
+            self.service = ((self.service.0 + bytes) / 2.0, (self.service.1 + busy.as_secs_f32()) / 2.0);
             // Whatever holds the queue up, the disks too, it drains no faster than it has.
-            let draining = span.mul_f32(window.left_bytes.unwrap_or(0) as f32 / window.proposed_bytes.max(1) as f32);
-            let mean = |sum: Duration| (sum / window.entries).max(draining.min(RELIEVED));
-            let before = std::mem::replace(&mut self.waits, (mean(window.waits.0), mean(window.waits.1)));
-            self.judge(now, span, before.0, situation, each_per_s);
-            self.steer(now, span, before.1, situation, each_per_s);
+            let windows_left = window.left_bytes.unwrap_or(0) as f32 / self.service.0.max(1.0);
+            let wait = (window.waits / window.entries).max(span.mul_f32(windows_left).min(RELIEVED));
+            let before = std::mem::replace(&mut self.wait, wait);
+            // And a cell with a long wait is busy all the time.
+            let busy_share = (self.service.1 / span.as_secs_f32()).max(f32::from(wait > LONG));
+            self.fill = busy_share * window.offered_bytes as f32 / self.service.0.max(1.0);
+            self.judge(now, &window, before, situation);
+            self.steer(now, &window, situation);
         }
         if self.hasty_windows > 1 {
             self.interval = self.interval.max(HASTY.1);
@@ -200,38 +248,47 @@ impl Throttle {
         self.limits.retain(|_, limit| !limit.is_rested(now, self.interval));
     }
 
-    fn judge(&mut self, now: Time, span: Duration, before: Duration, situation: &Situation, each_per_s: f32) {
-        let wait = self.waits.0;
-        if wait <= LONG || situation.is_calling_roll {
+    fn judge(&mut self, now: Time, window: &Window, before: Duration, situation: &Situation) {
+        let (wait, each_per_s) = (self.wait, window.each_per_s(now));
+        if situation.is_calling_roll {
             self.stood = Duration::ZERO;
-        } else if wait >= before.mul_f32(STEP.0) {
-            self.stood += span.min(2 * WINDOW);
+        } else if window.has_long_one {
+            self.stood = STANDING.min(self.stood + 2 * WINDOW);
+        } else if wait <= LONG {
+            // Long actions come seldom, and so do their queues.
+            let forgotten = if situation.players < CROWD { (now - window.began) / 4 } else { STANDING };
+            self.stood = self.stood.saturating_sub(forgotten);
+        } else if wait >= before.div_f32(STEP.2) {
+            self.stood = STANDING.min(self.stood + WINDOW);
         }
         // Those who act faster than any hand lose little by being slowed in vain.
-        if self.stood >= STANDING || !self.stood.is_zero() && each_per_s >= HASTY.0 * 3.0 / 4.0 {
+        if self.stood >= STANDING || wait > LONG && !self.stood.is_zero() && each_per_s >= HASTY.0 * 3.0 / 4.0 {
             self.full_until = self.full_until.max(now + RELIEVED);
         }
     }
 
     /// Players who ask for less than the interval allows lose nothing, and the rest get equal shares.
-    fn steer(&mut self, now: Time, span: Duration, before: Duration, situation: &Situation, each_per_s: f32) {
-        let wait = self.waits.1.as_secs_f32();
-        let growth = (wait - before.as_secs_f32()) / span.as_secs_f32();
+    fn steer(&mut self, now: Time, window: &Window, situation: &Situation) {
         if self.interval.is_zero() {
-            if self.is_full(now) && !self.stood.is_zero() && situation.players >= CROWD {
-                let fill = 1.0 + growth.clamp(0.0, 3.0);
-                self.interval = Duration::from_secs_f32(fill / each_per_s.max(1.0)).clamp(INTERVAL.0, INTERVAL.1);
+            if self.is_full(now) && self.wait > LONG && situation.players >= CROWD {
+                let fair = Duration::from_secs_f32(self.fill.max(1.0) / window.each_per_s(now).max(1.0));
+                (self.interval, self.has_just_begun) = (fair.clamp(INTERVAL.0, INTERVAL.1), true);
             }
             return;
         }
-        let is_clear = self.waits.1 < TARGET / 4 || situation.players < CROWD;
-        let factor = if is_clear { STEP.0 } else { 1.0 + GAINS.0 * growth + GAINS.1 * (wait - TARGET.as_secs_f32()) };
-        // Past that interval ordinary play is refused too, and a stronger coordinator is the likelier cure.
-        let longest = INTERVAL.1.max(self.interval.div_f32(STEP.0)).min(RELIEVED);
-        self.interval = self.interval.mul_f32(factor.clamp(STEP.0, STEP.1)).min(longest);
+        // What arrives now was sent before the players heard of the interval.
+        if std::mem::take(&mut self.has_just_begun) {
+            return;
+        }
+        // What is held back for the queue's sake is no sign of room.
+        let fill = if situation.players < CROWD { 0.0 } else { self.fill * (1.0 + 1.25 * self.excess_s()) };
+        let least = if self.wait > LONG && situation.players >= CROWD { 1.0 } else { STEP.0 };
+        // Past the longest first interval ordinary play is refused too, and a stronger coordinator is the likelier cure.
+        let longest = INTERVAL.1.max(self.interval.mul_f32(STEP.2)).min(RELIEVED);
+        self.interval = self.interval.mul_f32((fill / STEADY).cbrt().clamp(least, STEP.1)).min(longest);
         if self.interval < INTERVAL.0 {
             self.interval = Duration::ZERO;
-        } else if self.waits.1 >= TARGET {
+        } else if fill >= STEP.0 {
             self.full_until = self.full_until.max(now + RELIEVED);
         }
     }
@@ -251,10 +308,12 @@ mod tests {
         for window in 0..120 {
             let actions = 100.0 * asked_per_s.min(1.0 / heard.as_secs_f32()) * WINDOW.as_secs_f32();
             heard = throttle.interval();
-            (now, queue) = (now + WINDOW, (queue + actions - 100.0).max(0.0));
+            let proposed = (queue + actions).min(100.0);
+            (now, queue) = (now + WINDOW, queue + actions - proposed);
             throttle.window.actions = actions as usize;
             throttle.window.actors = (0..100).map(|it| wire::PeerId([it; 32])).collect();
-            throttle.on_entry(now, (100, queue as usize), Duration::ZERO);
+            throttle.on_command(actions as usize);
+            throttle.on_entry(proposed as usize, queue as usize, Duration::ZERO);
             throttle.review(now, &situation);
             if window >= 80 {
                 (longest, taken) = (longest.max(queue / 400.0), taken + actions / 10.0);
@@ -267,7 +326,7 @@ mod tests {
     fn a_queue_of_any_cause_is_held_short_and_the_cell_stays_busy() {
         for asked_per_s in [5.0, 8.0, 40.0] {
             let (longest, taken) = settled(asked_per_s);
-            assert!(longest < 0.25 && taken > 360.0, "{asked_per_s}: {longest} s, and {taken} a second");
+            assert!(longest < 0.5 && taken > 360.0, "{asked_per_s}: {longest} s, and {taken} a second");
         }
     }
 

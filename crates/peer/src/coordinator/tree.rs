@@ -70,7 +70,7 @@ pub(super) struct Tree {
     pub other_kbit: u32,
     pub is_heavy: bool,
     pub is_steady: bool,
-    pub is_full: bool,
+    pub most_root_children: u32,
     /// Nodes whose parent or duty has changed since this was last emptied.
     pub changed: Vec<PeerId>,
 }
@@ -117,7 +117,7 @@ impl Tree {
             other_kbit: 0,
             is_heavy: false,
             is_steady: false,
-            is_full: false,
+            most_root_children: u32::MAX,
             changed: Vec::new(),
         }
     }
@@ -483,20 +483,16 @@ impl Tree {
         match parent {
             Some(relay) => self.nodes.get(&relay).map_or(0, |node| self.relay_slots(node).max(2)),
             None => {
-                // The root of a full cell narrows at each review, for each child costs the players actions.
-                let share = match (self.is_full, self.is_steady) {
-                    (true, _) => RELAY_SHARE,
-                    (_, true) => STEADY_ROOT_SHARE,
-                    _ => ROOT_SHARE,
-                };
-                let streams = self.streams_in(self.root_kbit, share);
+                let streams =
+                    self.streams_in(self.root_kbit, if self.is_steady { STEADY_ROOT_SHARE } else { ROOT_SHARE });
                 let others =
                     (self.other_kbit / self.stream_kbit).max(if self.is_heavy { 0 } else { MEMBERS_AS_CHILDREN });
                 // In a crowd that needs relays anyway, more children of the root would only hold those up.
                 let widest = (self.root_kbit / ROOT_KBIT_EACH).clamp(MAX_CHILDREN, MAX_ROOT_CHILDREN);
                 let widest = widest.max((self.root_kbit / FIBRE_KBIT_EACH).min(MAX_FIBRE_CHILDREN));
                 let most = (2 * widest).saturating_sub(self.nodes.len() as u32).clamp(MAX_CHILDREN, widest);
-                streams.saturating_sub(others).min(self.root.datagrams_per_s() / ROOT_DATAGRAMS_EACH).clamp(4, most)
+                let affordable = streams.saturating_sub(others).min(self.root.datagrams_per_s() / ROOT_DATAGRAMS_EACH);
+                affordable.min(self.most_root_children).clamp(4, most)
             }
         }
     }

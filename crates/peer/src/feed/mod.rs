@@ -425,8 +425,12 @@ impl Feeds {
             feed.ask_for_words(net, routes.coordinator(feed.cell), kept);
             let Some(parent) = feed.parent else { continue };
             if now >= feed.starves_at() {
+                // A coordinator that is short of processor time is the likelier cause of a short silence.
+                let is_excused = feed.complaints == 0 && routes.lateness(net, feed.cell) > now - feed.heard;
                 (feed.heard, feed.complaints) = (now, feed.complaints + 1);
-                routes.request_once(net, feed.cell, CellRequest::Starved(parent.id));
+                if !is_excused {
+                    routes.request_once(net, feed.cell, CellRequest::Starved(parent.id));
+                }
             }
             if now >= feed.subscribed + LEASE / 3 {
                 feed.renew(net, parent, kept == wanted, kept);

@@ -34,18 +34,13 @@ pub(crate) struct Costs<'a> {
     crowd: usize,
     focus: Focus,
     voters: Vec<Site>,
-    counts_processors: bool,
 }
 
 impl<'a> Costs<'a> {
     /// Followers have no `focus`, so that all put the voters in one order for an election.
     pub fn new(net: &'a Net, config: &Configuration, crowd: usize, focus: Option<Focus>) -> Self {
         let voters = net.voter_sites(config);
-        Self { net, crowd, focus: focus.unwrap_or_else(|| Focus::amid(&voters)), voters, counts_processors: true }
-    }
-
-    pub fn with_processors(self, counts_processors: bool) -> Self {
-        Self { counts_processors, ..self }
+        Self { net, crowd, focus: focus.unwrap_or_else(|| Focus::amid(&voters)), voters }
     }
 
     pub fn of(&self, peer: PeerId) -> u32 {
@@ -66,7 +61,7 @@ impl<'a> Costs<'a> {
             true => (trips_ms + 2 * site.calling_ms(), site.vitals.delay_ms.saturating_sub(site.vitals.load_ms)),
             false => (trips_ms + site.calling_ms(), site.vitals.delay_ms),
         };
-        let computing_ms = if self.counts_processors && self.crowd >= CROWD { site.computing_ms(self.crowd) } else { 0 };
+        let computing_ms = if self.crowd >= CROWD { site.computing_ms(self.crowd) } else { 0 };
         // An action passes its coordinator's uplink twice.
         way_ms + 2 * u32::from(delay_ms) + site.sending_ms(self.crowd) + computing_ms
     }

@@ -33,6 +33,8 @@ pub(crate) struct Processor {
     /// When the last turn was, and the count of datagrams before and after it.
     turn: (Time, u64, u64),
     timer: Option<Time>,
+    /// The gap before the last late turn, and when that was.
+    lapse: (Duration, Time),
     span: Option<Span>,
     /// Datagrams a second, and when they were last too many.
     limit: Option<(f32, Time)>,
@@ -60,6 +62,7 @@ impl Processor {
                 self.span.get_or_insert(Span { began: last, datagrams: before, late_turns: 0, lost: Duration::ZERO });
             if is_late {
                 (span.late_turns, span.lost) = (span.late_turns + 1, span.lost + (now - last));
+                self.lapse = (now - last, now);
             }
         }
         // One long gap shows nothing until the next turn has come.
@@ -97,6 +100,11 @@ impl Processor {
     fn dared_per_s(&self, now: Time) -> Option<f32> {
         let grown = |(per_s, at): (f32, Time), span| per_s * (1.0 + (now - at).div_duration_f32(span).powi(3));
         self.limit.map(|it| grown(it, DOUBLES_AFTER)).or(self.doubt.map(|it| grown(it, DOUBT_DOUBLES_AFTER)))
+    }
+
+    /// How long its inputs have just had to wait, if it is at its limit.
+    pub fn lapse(&self, now: Time) -> Duration {
+        if self.limit.is_some() && now - self.lapse.1 <= SPAN { self.lapse.0 } else { Duration::ZERO }
     }
 
     /// How long work that can be spread out should wait.

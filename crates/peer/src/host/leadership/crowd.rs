@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use group::{Group, Standing};
-use link::Vitals;
+use link::{Condition, Vitals};
 use wire::{Contact, PeerId};
 
 use super::handover::{Leadership, is_much_stronger};
@@ -46,7 +46,12 @@ impl Leadership {
         let is_coming = |it: PeerId| {
             members.recruiter.coming(net, group).any(|other| other == it) || !group.can_change() && group.is_admitting()
         };
-        self.relief = self.relief.filter(|&it| self.is_rush && is_coming(it));
+        // Behind our full router, a relief that has just got its vote may seem to lag for a moment.
+        let is_late = |it: PeerId| {
+            let voter = group.config().on_peer(it).filter(|_| net.standing(it) != Standing::Down);
+            voter.is_some_and(|voter| !group.keeps_up(net.now, voter.id))
+        };
+        self.relief = self.relief.filter(|&it| self.is_rush && (is_coming(it) || is_late(it)));
         if coordinator.forecast() < CROWD {
             // We have just measured our line, and would lose against the others' old figures.
             if coordinator.is_filling() {
@@ -76,10 +81,10 @@ impl Leadership {
         let is_urgent = self.is_rush && coordinator.crowd() < CROWD && self.relief.is_none() && own_kbit < RUSH_KBIT;
         (self.compare, self.crowd_round) = (true, net.now + if is_urgent { RUSH_ROUND } else { CROWD_ROUND });
         let is_changing = group.config().members.len() + members.recruiter.count() > GROUP_SIZE || !group.can_change();
-        if is_changing && !is_urgent {
+        if is_changing && !is_urgent || !self.counts_processors(net, group, coordinator.forecast()) {
             return;
         }
-        let costs = self.costs(members, net, group, coordinator.forecast());
+        let costs = members.costs(net, group, coordinator.forecast());
         let voters = group.config().voters().map(|voter| voter.contact.id);
         let trusted = voters.filter(|&voter| voter == net.me.id || net.now >= self.handover_at);
         let mut rivals: Vec<_> = trusted
@@ -115,7 +120,9 @@ impl Leadership {
         // A stronger standby costs the players no handover. Distances waver, and would have us copy the cell again and again.
         let is_cheap = |kbit: u32| stays && !coordinator.is_heavily_loaded() && kbit / 3 >= rivals_kbit / 2;
         let worth = |kbit| WORTH_A_SEAT + crowd_margin(if is_cheap(kbit) { 0 } else { coordinator.crowd() });
-        if let Some((_, contact, _)) = best.filter(|&(cost, _, kbit)| cost + worth(kbit) < to_beat) {
+        // A copy costs a heavy cell a quarter of its actions, which a standby that is only nearer is not worth.
+        let is_wanted = |kbit: u32| !stays || !coordinator.is_heavily_loaded() || kbit / 5 > rivals_kbit / 4;
+        if let Some((_, contact, _)) = best.filter(|&(cost, _, kbit)| cost + worth(kbit) < to_beat && is_wanted(kbit)) {
             self.relief = is_urgent.then_some(contact.id);
             members.recruiter.recruit_for_crowd(net, group, contact, is_urgent);
         }
@@ -127,7 +134,8 @@ impl Leadership {
         let (ours, theirs) = (net.links.own_vitals(), net.vitals(relief.contact.id));
         if relief.voter
             && theirs.uplink_kbit > ours.uplink_kbit * RELIEVES.0 / RELIEVES.1
-            && net.standing(relief.contact.id) == Standing::Up
+            && net.standing(relief.contact.id) != Standing::Down
+            && theirs.condition == Condition::Well
             && group.keeps_up(net.now, relief.id)
         {
             tracing::debug!(cell = self.cell.0, ?ours, ?theirs, "handing over in a rush");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use group::{Group, Member};
 use link::Condition;
-use wire::{CellId, Contact, Index, PeerId, Time};
+use wire::{CellId, Contact, Index, PeerId, Reach, Time};
 
 use super::score::{BUSY_KBIT, SMALL_CELL};
 use super::standby::time_to_dial;
@@ -56,6 +56,8 @@ pub(in crate::host) struct Leadership {
     pub(super) uplink_kbit: u32,
     /// What the cell takes of it.
     pub(super) traffic_kbit: u32,
+    /// The cell has no crowd and is heavy, and we reach some of its peers through forwarders.
+    pub(super) needs_an_open_peer: bool,
     /// Those who are there now. A successor is chosen for the crowd to come, but has only these to dial.
     pub watchers: usize,
     /// Until then, the strain on this peer is taken to be the cell's own.
@@ -89,6 +91,7 @@ impl Leadership {
             travellers: 0,
             uplink_kbit: 0,
             traffic_kbit: 0,
+            needs_an_open_peer: false,
             watchers: orphans,
             held_until: now + hold_down,
         }
@@ -111,6 +114,11 @@ impl Leadership {
             self.mind_crowd(members, env, group, coordinator);
         }
         (self.watchers, self.traffic_kbit) = coordinator.map_or((0, 0), |it| (it.crowd(), it.traffic_kbit(&env.net)));
+        let net = &env.net;
+        let players = coordinator.into_iter().flat_map(|it| it.candidates()).map(|(it, _)| it.id);
+        let mut others = players.chain(group.config().voters().map(|it| it.contact.id));
+        self.needs_an_open_peer =
+            self.watchers < CROWD && net.links.own_vitals().reach != Reach::Open && self.is_the_load(net) && others.any(|it| !net.links.is_direct(it));
     }
 
     /// Makes the handovers that cannot wait for a change of the configuration.
@@ -132,8 +140,8 @@ impl Leadership {
         // A strained line is a reason not to wait, but sleeping cells go only as fast as the uplink allows. A crowd strains
         // any line when it moves, and is reviewed every second anyway.
         let may_be_crowd = crowd >= CROWD || coordinator.is_some_and(|it| it.is_surprised(net.now));
-        let is_strained =
-            net.links.own_vitals().is_strained() && !may_be_crowd && (watchers > 0 || !net.is_backed_up());
+        let ours = net.links.own_vitals();
+        let is_strained = (ours.is_strained() || self.needs_an_open_peer) && !may_be_crowd && (watchers > 0 || !net.is_backed_up());
         // A pair first settles who votes, or the one who is to give up its vote would hand the cell straight back.
         let is_pair = group.config().voters().count() == 2;
         // And leavers are shed while the group needs them, since they will not wait for a coordinator that is at ease.
@@ -231,7 +239,12 @@ impl Leadership {
         {
             return;
         }
-        if group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER || crowd >= CROWD && net.site(net.me.id).computing_ms(crowd) > 0 {
+        let can_gain = match crowd >= CROWD && net.site(net.me.id).computing_ms(crowd) > 0 {
+            true => self.counts_processors(net, group, crowd),
+            false => group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER,
+        };
+        tracing::debug!(cell = self.cell.0, to_beat, can_gain, open = self.needs_an_open_peer, all = ?Vec::from_iter(group.config().voters().map(|it| (self.scores(members, net, group, crowd).of(it.contact.id), net.vitals(it.contact.id).reach))), "XXX");
+        if can_gain {
             let margin = self.margin(net);
             self.hand_over(members, net, group, crowd, |score| score + margin < to_beat);
         }

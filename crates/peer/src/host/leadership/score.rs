@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use group::{Group, Member, Standing};
 use link::Vitals;
-use wire::PeerId;
+use wire::{PeerId, Reach};
 
 use super::handover::{Leadership, is_much_stronger};
 use super::reigns::HOLD_DOWN;
@@ -27,7 +27,9 @@ pub(super) const BUSY_KBIT: u32 = 300;
 pub(super) const SMALL_CELL: usize = 3;
 const BUSY_MS: u32 = 25;
 /// A forwarder gives others only a quarter of its line. So this counts against a hidden peer, if the cell takes more than that.
-const FORWARDED_MS: u32 = 250;
+const FORWARDED_MS: u32 = 600;
+/// A second, for each player of a crowd, even with the fewest entries.
+const LEAST_DATAGRAMS_EACH: u32 = 3;
 /// A thinner line takes seconds over a handover, and is strained by any cell.
 const THIN_KBIT: u32 = 1000;
 
@@ -65,21 +67,22 @@ impl Scores<'_> {
     }
 
     fn fills_forwarders(&self, peer: PeerId) -> bool {
-        let (net, vitals) = (self.net, self.net.vitals(peer));
-        let is_forwarded = |it: &Member| it.contact.id != peer && vitals.needs_forwarder(&net.vitals(it.contact.id));
-        self.crowd < CROWD && self.lead.is_the_load(net) && self.group.config().voters().any(is_forwarded)
+        self.lead.needs_an_open_peer && self.net.vitals(peer).reach != Reach::Open
     }
 }
 
 impl Leadership {
     pub(super) fn scores<'a>(&'a self, members: &'a Membership, net: &'a Net, group: &'a Group, crowd: usize) -> Scores<'a> {
-        Scores { lead: self, members, net, group, crowd, costs: self.costs(members, net, group, crowd) }
+        Scores { lead: self, members, net, group, crowd, costs: members.costs(net, group, crowd) }
     }
 
-    /// A peer learns of its processor's limit only by reaching it. Once several in a row have, the next is taken to be no better.
-    pub(super) fn costs<'a>(&self, members: &Membership, net: &'a Net, group: &Group, crowd: usize) -> Costs<'a> {
+    /// A peer learns of its processor's limit only by reaching it. Once two in a row have, the next is taken to be no better,
+    /// unless the crowd cannot be carried at all.
+    pub(super) fn counts_processors(&self, net: &Net, group: &Group, crowd: usize) -> bool {
         let limited = group.config().voters().filter(|it| net.site(it.contact.id).computing_ms(crowd) > 0);
-        members.costs(net, group, crowd).with_processors(net.now >= self.held_until || limited.count() <= 2)
+        net.now >= self.held_until
+            || net.links.own_vitals().datagrams_per_s() < LEAST_DATAGRAMS_EACH * self.watchers as u32
+            || limited.count() < 2
     }
 
     pub(super) fn margin(&self, net: &Net) -> u32 {
@@ -87,7 +90,7 @@ impl Leadership {
         crowd_margin(self.watchers) + net.links.typical_sync().saturating_sub(QUICK_SYNC).as_millis() as u32 / 2
     }
 
-    fn is_the_load(&self, net: &Net) -> bool {
+    pub(super) fn is_the_load(&self, net: &Net) -> bool {
         let uplink_kbit = net.links.own_vitals().uplink_kbit;
         uplink_kbit > 0 && self.traffic_kbit > uplink_kbit / 4 && !net.links.is_uplink_shared()
     }

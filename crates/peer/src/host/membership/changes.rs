@@ -60,7 +60,9 @@ impl Membership {
         }
         // A crowd that is forming needs the spare seat for a stronger coordinator.
         let is_forming = coordinator.is_some_and(|it| it.forecast() >= CROWD.max(it.crowd() * 3 / 2));
-        !is_forming && self.recruiter.move_nearer(net, group) || news.lingers
+        // And a copy would cost a heavy one a quarter of its actions.
+        let is_heavy = coordinator.is_some_and(|it| it.crowd() >= CROWD && it.is_heavily_loaded());
+        !is_forming && !is_heavy && self.recruiter.move_nearer(net, group) || news.lingers
     }
 
     pub fn on_offer(&mut self, net: &mut Net, group: &Group, from: Contact, offer: OfferTalk) {

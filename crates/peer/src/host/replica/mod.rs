@@ -323,7 +323,8 @@ impl Replica {
             self.rouse(env, self.group.applied());
         }
         let crowd = self.crowd();
-        if let Some(controller) = &mut self.controller {
+        let is_heavy = crowd >= CROWD && self.coordinator().is_some_and(Coordinator::is_heavily_loaded);
+        if let Some(controller) = self.controller.as_mut().filter(|_| !is_heavy) {
             controller.look_in(env, &self.group, crowd);
         }
     }
