@@ -56,6 +56,9 @@ impl Controller {
                 // A crowd's new voter may well be its next coordinator.
                 (lead.compare, lead.handover_at) = (true, net.now);
             }
+            if let Some(step) = change {
+                tracing::debug!(change = ?step.change, "changing the members");
+            }
             match change.map(|it| it.change) {
                 Some(change) if change.unseats(group.me()) => lead.hand_over(members, net, group, crowd, |_| true),
                 Some(change @ Change::Remove(_)) => {

@@ -50,6 +50,8 @@ const LONGEST_PROMPT: usize = 6 << 10;
 const LONGEST_FOR_GROUP: usize = 48 << 10;
 /// Longer than one entry takes to reach a whole group.
 const BACKED_UP: Duration = Duration::from_millis(80);
+/// Partners raise the alarm over a peer that is silent for this long.
+const LONG_LAPSE: Duration = Duration::from_millis(200);
 /// A peer that is cut off from a big world remembers far more contacts than this.
 const FEW_REMEMBERED: usize = 32;
 
@@ -411,7 +413,11 @@ impl Net {
 
     /// Call it once all of a turn's datagrams have left.
     pub fn end_turn(&mut self) {
+        let had_limit = self.processor.limit_per_s() > 0;
         self.processor.end_turn(self.now, self.links.datagrams());
+        if !had_limit && self.processor.lapse(self.now) > LONG_LAPSE {
+            self.links.warn_of_lateness(self.now);
+        }
         self.links.set_datagram_limit(self.processor.limit_per_s());
     }
 

@@ -32,6 +32,12 @@ const RUSH_ROUND: Duration = Duration::from_millis(50);
 /// A queue that comes sooner after an election is most likely the crowd's own, and would follow it from voter to voter.
 const SERVED: Duration = Duration::from_secs(7);
 
+/// One who would give its branch of the invitation tree too many votes would be dropped again as soon as it had its seat.
+fn would_get_a_vote(net: &Net, group: &Group, peer: PeerId) -> bool {
+    let voters = Vec::from_iter(group.config().voters().map(|it| it.contact.id).chain([peer]));
+    !net.withheld(&voters, |&it| it).contains(&peer)
+}
+
 impl Leadership {
     /// Recruits the best of a crowd, if it would make a better coordinator than any voter, or a better standby than any
     /// other.
@@ -116,7 +122,9 @@ impl Leadership {
         let costed = measured
             .filter(|(vitals, _)| vitals.uplink_kbit > least_kbit)
             .map(|(vitals, it)| (costs.of_site(&Site { id: it.id, vitals }), it, vitals.uplink_kbit));
-        let best = costed.min_by_key(|(cost, contact, _)| (*cost, contact.id));
+        let mut costed = Vec::from_iter(costed.filter(|&(cost, ..)| cost < to_beat));
+        costed.sort_unstable_by_key(|(cost, contact, _)| (*cost, contact.id));
+        let best = costed.into_iter().find(|(_, it, _)| would_get_a_vote(net, group, it.id));
         // A stronger standby costs the players no handover. Distances waver, and would have us copy the cell again and again.
         let is_cheap = |kbit: u32| stays && !coordinator.is_heavily_loaded() && kbit / 3 >= rivals_kbit / 2;
         let worth = |kbit| WORTH_A_SEAT + crowd_margin(if is_cheap(kbit) { 0 } else { coordinator.crowd() });

@@ -243,7 +243,6 @@ impl Leadership {
             true => self.counts_processors(net, group, crowd),
             false => group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER,
         };
-        tracing::debug!(cell = self.cell.0, to_beat, can_gain, open = self.needs_an_open_peer, all = ?Vec::from_iter(group.config().voters().map(|it| (self.scores(members, net, group, crowd).of(it.contact.id), net.vitals(it.contact.id).reach))), "XXX");
         if can_gain {
             let margin = self.margin(net);
             self.hand_over(members, net, group, crowd, |score| score + margin < to_beat);

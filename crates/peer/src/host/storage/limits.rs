@@ -288,9 +288,12 @@ impl Host {
             return None;
         }
         let may_go = |it: &Replica| {
-            it.controller
-                .as_ref()
-                .is_none_or(|controller| it.crowd() < CROWD && !controller.lead.would_strain_any(net, &it.group))
+            let is_weaker = |it: wire::Contact| net.vitals(it.id).uplink_kbit / 2 > net.links.own_vitals().uplink_kbit;
+            match &it.controller {
+                Some(controller) => it.crowd() < CROWD && !controller.lead.would_strain_any(net, &it.group),
+                // A crowd's log is passed on by whoever follows it.
+                None => it.crowd() < CROWD || it.group.coordinator().is_none_or(is_weaker),
+            }
         };
         let busy = self.replaceable().filter(|it| it.crowd() > 0 && may_go(it));
         busy.max_by_key(|replica| (replica.controller.is_some(), replica.crowd())).map(|replica| replica.cell)
