@@ -10,7 +10,7 @@ use group::Configuration;
 use link::{Class, Vitals};
 use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
 
-use super::pacing::{Pacing, PACKET_OVERHEAD};
+use super::pacing::{PACKET_OVERHEAD, Pacing};
 use super::tree::{Parent, Tree};
 use crate::cell::{Post, State};
 use crate::feed::sign_pass;
@@ -379,7 +379,8 @@ impl Audience {
         }
         changed.sort_by_key(|peer| (!self.relays.contains_key(peer), *peer));
         changed.dedup();
-        let turn = 1 + ANNOUNCE_AGAIN.div_duration_f32(net.processor.time_for(net.now, MOVE_DATAGRAMS)).min(1e6) as usize;
+        let turn =
+            1 + ANNOUNCE_AGAIN.div_duration_f32(net.processor.time_for(net.now, MOVE_DATAGRAMS)).min(1e6) as usize;
         if turn < changed.len() {
             (self.tree.changed, self.announce_at) = (changed.split_off(turn), net.now + ANNOUNCE_AGAIN);
         }

@@ -94,7 +94,8 @@ impl Coordinator {
 
     /// Counts a batch that the relays have to pass on.
     pub(super) fn charge_relays(&mut self, now: Time, bytes: usize) {
-        let time = Duration::from_micros((bytes * LEAST_FAN_OUT) as u64 * 8_000 / u64::from(self.audience.relay_kbit.max(1)));
+        let time =
+            Duration::from_micros((bytes * LEAST_FAN_OUT) as u64 * 8_000 / u64::from(self.audience.relay_kbit.max(1)));
         self.pacing.charge_relays(now, time);
         self.throttle.charge_relays(time);
     }
@@ -191,6 +192,18 @@ impl Coordinator {
             is_full: self.throttle.is_pressed(net.now),
         };
         let (queue, load, (wait, fill)) = (self.queue.len(), self.load(), self.throttle.readings());
-        tracing::debug!(cell = self.cell.0, uplink_kbit, log_kbit, event_ratio, copies, queue, ?wait, fill, ?reserve, is_full, ?load);
+        tracing::debug!(
+            cell = self.cell.0,
+            uplink_kbit,
+            log_kbit,
+            event_ratio,
+            copies,
+            queue,
+            ?wait,
+            fill,
+            ?reserve,
+            is_full,
+            ?load
+        );
     }
 }

@@ -49,7 +49,6 @@ use self::actions::Asking;
 use self::arrivals::Arrivals;
 use self::audience::Audience;
 use self::births::Birth;
-use self::pacing::Pacing;
 use self::cascade::Cascade;
 use self::drafts::Drafts;
 use self::early::EarlyActions;
@@ -57,6 +56,7 @@ use self::exports::Exports;
 use self::imports::Imports;
 use self::neighbours::Neighbours;
 use self::outbox::CellOutbox;
+use self::pacing::Pacing;
 use self::queue::Queue;
 pub(crate) use self::reservations::say_fit;
 use self::standby::Announcement;
@@ -189,7 +189,8 @@ impl Coordinator {
         let (net, players) = (&mut desk.env.net, desk.state.game.present_count());
         // The crowd may have buried our predecessor, and we may have no more processor time than it had.
         let is_late = |it: &group::Member| {
-            net.links.lateness(now, it.contact.id) >= SUSPECT_LATENESS || net.site(it.contact.id).computing_ms(players) > 0
+            net.links.lateness(now, it.contact.id) >= SUSPECT_LATENESS
+                || net.site(it.contact.id).computing_ms(players) > 0
         };
         if players >= CROWD && desk.group.config().voters().any(is_late) {
             net.doubt_processor(players as u32 * pacing::CALL_DATAGRAMS);

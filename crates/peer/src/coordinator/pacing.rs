@@ -129,7 +129,8 @@ impl Pacing {
     pub fn on_entry(&mut self, net: &Net, members: usize, children: usize, watchers: usize) {
         let headers = net.time_to_send(PACKET_OVERHEAD * (members + children), HEADER_SHARE);
         self.proposed = net.now;
-        self.spaced_until = net.now + (SPACING_EACH * watchers as u32).clamp(self.spacing.0, self.spacing.1).max(headers);
+        self.spaced_until =
+            net.now + (SPACING_EACH * watchers as u32).clamp(self.spacing.0, self.spacing.1).max(headers);
         self.longest_for_processor = (PROCESSOR_SPACING_EACH * watchers as u32).min(LONGEST_WAIT);
     }
 
@@ -151,7 +152,8 @@ impl Pacing {
     /// When the next entry may be proposed.
     pub fn opens_at(&self, net: &Net) -> Time {
         let is_congested = !net.wait().is_zero() && net.now < self.proposed + LONGEST_WAIT;
-        let sending = (net.now + self.line.wait(net.now).saturating_sub(BURST)).min(self.proposed + (LONGEST_DEBT - BURST));
+        let sending =
+            (net.now + self.line.wait(net.now).saturating_sub(BURST)).min(self.proposed + (LONGEST_DEBT - BURST));
         let computing = (net.now + net.processor.wait(net.now)).min(self.proposed + self.longest_for_processor);
         let draining = net.now + if is_congested { CONGESTED } else { Duration::ZERO };
         self.spaced_until.max(sending).max(computing).max(draining)

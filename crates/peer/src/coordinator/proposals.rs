@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use wire::{Contact, Time, encode};
 
-use super::pacing::{Pacing, entry_beside_relief};
 use super::imports::{countersign, withhold_unvouched};
+use super::pacing::{Pacing, entry_beside_relief};
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Proposal};
 use crate::net::Net;

@@ -182,7 +182,8 @@ impl Throttle {
     /// Counts a new action, unless its player's peer flouts the interval.
     pub fn counts(&mut self, now: Time, player: PlayerId) -> bool {
         let interval = self.interval() * 3 / 4;
-        if !interval.is_zero() && !self.limits.entry(player).or_default().admits(now, interval, RECORDED_ACTIONS as u32) {
+        if !interval.is_zero() && !self.limits.entry(player).or_default().admits(now, interval, RECORDED_ACTIONS as u32)
+        {
             return false;
         }
         self.window.actions += 1;

@@ -311,7 +311,8 @@ impl Feed {
         let newcomer = earlier.is_none();
         let attachment = earlier.filter(|_| net.now < served_until).map_or(attachment, |earlier| earlier.attachment);
         let caught_up_at = net.now + SUBSCRIBE_AGAIN;
-        let child = Child { contact: from, until: net.now + LEASE, attachment, newcomer, sent, served_until, caught_up_at };
+        let child =
+            Child { contact: from, until: net.now + LEASE, attachment, newcomer, sent, served_until, caught_up_at };
         self.children.insert(if relay { 0 } else { self.children.len() }, child);
         if root && sent.zip(self.replicated.as_ref()).is_some_and(|((have, _), it)| have < it.version) {
             self.agreement.pass_on(net, self.cell, &from, Care::Reliable);
@@ -373,7 +374,10 @@ impl Feed {
                 self.pour_at = net.now + POUR_AGAIN;
                 break;
             }
-            for level in self.children.chunk_by_mut(|one, other| (one.sent, one.caught_up_at) == (other.sent, other.caught_up_at)) {
+            for level in self
+                .children
+                .chunk_by_mut(|one, other| (one.sent, one.caught_up_at) == (other.sent, other.caught_up_at))
+            {
                 let Some(recent) = next(&level[0]) else { continue };
                 let committed = self.committed.filter(|_| self.parent.is_none() && !recent.events.is_empty());
                 let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone(), Appended(committed)));

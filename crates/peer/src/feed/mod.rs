@@ -147,13 +147,7 @@ impl Feeds {
 
     /// Sends the committed batch that led to `state` down from the root. It is signed if it has a digest of the view.
     /// Returns how many bytes that takes for each child.
-    pub fn publish(
-        &mut self,
-        net: &mut Net,
-        state: &State,
-        batch: EventBatch,
-        is_drafted: bool,
-    ) -> usize {
+    pub fn publish(&mut self, net: &mut Net, state: &State, batch: EventBatch, is_drafted: bool) -> usize {
         let cell = state.id();
         let is_signed = batch.digest.is_some();
         let sealed = seal(net, cell, &batch, is_signed);

@@ -114,7 +114,8 @@ impl Processor {
 
     /// How long the share takes for so many datagrams. Zero if no limit is known.
     pub fn time_for(&self, now: Time, datagrams: u32) -> Duration {
-        self.dared_per_s(now).map_or(Duration::ZERO, |per_s| Duration::from_secs_f32(datagrams as f32 / (SHARE * per_s)))
+        self.dared_per_s(now)
+            .map_or(Duration::ZERO, |per_s| Duration::from_secs_f32(datagrams as f32 / (SHARE * per_s)))
     }
 
     /// Takes `per_s` for the limit, and soon much more, unless its turns come late.

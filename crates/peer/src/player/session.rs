@@ -125,7 +125,8 @@ impl Player {
             return Time::NEVER;
         }
         let lateness = self.cell().map_or(Duration::ZERO, |cell| env.routes.lateness(&env.net, cell));
-        let due = |request: &SessionRequest| request.at + if request.unanswered > 0 { lateness } else { Duration::ZERO };
+        let due =
+            |request: &SessionRequest| request.at + if request.unanswered > 0 { lateness } else { Duration::ZERO };
         let Some(request) = self.session_request.as_mut().filter(|request| now >= due(request)) else {
             return self.session_request.as_ref().map_or(Time::NEVER, due);
         };

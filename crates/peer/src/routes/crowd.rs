@@ -62,7 +62,8 @@ impl Crowd {
 
     /// Takes another doubt, and says whether we have waited long enough to be called by a coordinator with this `lateness`.
     pub fn has_waited(&mut self, net: &Net, lateness: Duration) -> bool {
-        let first = self.doubts.filter(|&(_, last)| net.now - last < DISPELLED + lateness).map_or(net.now, |(first, _)| first);
+        let first =
+            self.doubts.filter(|&(_, last)| net.now - last < DISPELLED + lateness).map_or(net.now, |(first, _)| first);
         self.doubts = Some((first, net.now));
         let each = PATIENCE_EACH.0 + (PATIENCE_EACH.1 - PATIENCE_EACH.0) * u64::from(net.me.id.0[31]) / 256;
         net.now - first >= PATIENCE + 2 * lateness + Duration::from_micros(each) * self.size as u32

@@ -104,7 +104,8 @@ impl Leadership {
             .collect();
         rivals.sort_unstable();
         // Finding a standby is for whoever will stay.
-        let stays = rivals.first().is_some_and(|(best, _)| costs.of(net.me.id) <= best + crowd_margin(coordinator.crowd()));
+        let stays =
+            rivals.first().is_some_and(|(best, _)| costs.of(net.me.id) <= best + crowd_margin(coordinator.crowd()));
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
         let (to_beat, rivals_kbit) = rivals.last().copied().unwrap_or_default();
         let outsiders = coordinator

@@ -117,8 +117,10 @@ impl Leadership {
         let net = &env.net;
         let players = coordinator.into_iter().flat_map(|it| it.candidates()).map(|(it, _)| it.id);
         let mut others = players.chain(group.config().voters().map(|it| it.contact.id));
-        self.needs_an_open_peer =
-            self.watchers < CROWD && net.links.own_vitals().reach != Reach::Open && self.is_the_load(net) && others.any(|it| !net.links.is_direct(it));
+        self.needs_an_open_peer = self.watchers < CROWD
+            && net.links.own_vitals().reach != Reach::Open
+            && self.is_the_load(net)
+            && others.any(|it| !net.links.is_direct(it));
     }
 
     /// Makes the handovers that cannot wait for a change of the configuration.
@@ -141,7 +143,8 @@ impl Leadership {
         // any line when it moves, and is reviewed every second anyway.
         let may_be_crowd = crowd >= CROWD || coordinator.is_some_and(|it| it.is_surprised(net.now));
         let ours = net.links.own_vitals();
-        let is_strained = (ours.is_strained() || self.needs_an_open_peer) && !may_be_crowd && (watchers > 0 || !net.is_backed_up());
+        let is_strained =
+            (ours.is_strained() || self.needs_an_open_peer) && !may_be_crowd && (watchers > 0 || !net.is_backed_up());
         // A pair first settles who votes, or the one who is to give up its vote would hand the cell straight back.
         let is_pair = group.config().voters().count() == 2;
         // And leavers are shed while the group needs them, since they will not wait for a coordinator that is at ease.
@@ -225,14 +228,7 @@ impl Leadership {
     }
 
     /// Hands over if somebody's score is the margin under `to_beat`.
-    fn seek_relief(
-        &self,
-        members: &Membership,
-        net: &mut Net,
-        group: &mut Group,
-        crowd: usize,
-        to_beat: u32,
-    ) {
+    fn seek_relief(&self, members: &Membership, net: &mut Net, group: &mut Group, crowd: usize, to_beat: u32) {
         // Nobody would gain, and the next coordinator would begin the copies again with other recruits.
         let is_endangered = group.config().voters().count() <= ENDANGERED;
         if crowd == 0 && is_endangered && !net.is_small_world() && members.recruiter.coming(net, group).next().is_some()

@@ -59,7 +59,11 @@ impl Scores<'_> {
             return score;
         }
         // Such readings waver, so only a way round the forwarders is a sure gain.
-        if self.fills_forwarders(net.me.id) { score.saturating_sub(2 * u32::from(net.links.own_vitals().delay_ms)) } else { 0 }
+        if self.fills_forwarders(net.me.id) {
+            score.saturating_sub(2 * u32::from(net.links.own_vitals().delay_ms))
+        } else {
+            0
+        }
     }
 
     fn with(&self, peer: PeerId, is_busy: bool) -> u32 {
@@ -72,7 +76,13 @@ impl Scores<'_> {
 }
 
 impl Leadership {
-    pub(super) fn scores<'a>(&'a self, members: &'a Membership, net: &'a Net, group: &'a Group, crowd: usize) -> Scores<'a> {
+    pub(super) fn scores<'a>(
+        &'a self,
+        members: &'a Membership,
+        net: &'a Net,
+        group: &'a Group,
+        crowd: usize,
+    ) -> Scores<'a> {
         Scores { lead: self, members, net, group, crowd, costs: members.costs(net, group, crowd) }
     }
 
@@ -111,7 +121,8 @@ impl Leadership {
         if is_new && !voters().any(|it| net.standing(it) == Standing::Up && !net.vitals(it).is_strained()) {
             return true;
         }
-        let are_thin = ours.uplink_kbit < THIN_KBIT && voters().all(|it| net.vitals(it).uplink_kbit < ours.uplink_kbit * 3 / 2);
+        let are_thin =
+            ours.uplink_kbit < THIN_KBIT && voters().all(|it| net.vitals(it).uplink_kbit < ours.uplink_kbit * 3 / 2);
         let is_held = match self.watchers > SMALL_CELL {
             true => are_thin || net.now < self.held_until && ours.is_strained(),
             false => are_thin && is_new,
