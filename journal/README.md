@@ -34,6 +34,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [A rush on weak hosts](rush.md)
 - [A crowd's processor, and its majority](crowd-quorum.md)
 - [Overload in one cell](overload.md)
+- [One controller for a cell, and one score for its coordinator](one-controller.md)
 - [The world's figures, from any peer](overview.md)
 - [Crowds: 900 players on hosts with 2 Mbit/s](crowds.md)
 - [Noticing replicas that differ](divergence.md)

@@ -11,3 +11,5 @@ Only the first of the four seeds has routers.
 **Not mended,** and no fix was tried.
 
 **Test.** `busy_cells::so_it_does_behind_routers` is expected to fail. The swarm's test allows this failure in up to half of its busy cells, and no other.
+
+**Mended since.** It was a hidden coordinator, whose forwarders gave it a quarter of their lines. See [one-controller.md](one-controller.md).

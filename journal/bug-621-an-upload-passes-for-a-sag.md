@@ -20,3 +20,5 @@ The relief is elected 1.3 s after that sail, and lets its neighbours in the queu
 So a relief probably lacks what its predecessor had checked. Nothing was tried.
 
 While these two are expected to fail, their later seeds do not run.
+
+**Mended since.** Both stories pass unchanged. See [one-controller.md](one-controller.md).

@@ -15,3 +15,5 @@ Once the shortage ends, the story's check of the promises passes. It now runs be
 
 **Not known.** Which change did it: ordered actions, `saved` on a majority's digests, or cuts. No commits were compared, no other seed was run, and the datagrams were not counted by kind.
 That count at the coordinator is the next step. A guess is that retries and renewed requests to watch use up its time.
+
+**Mended since.** The coordinator now finds out how many datagrams it has time for. See [one-controller.md](one-controller.md).

@@ -1086,3 +1086,10 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
   All are still played, and those for the old coordinator now go to the present one too.
 - `starved::a_crowd_does_not_bury_…` is expected to fail ([623](bug-623-a-starved-crowd-stays-behind.md)). It checks the promises before the shares.
 - Seed 41000000003 of the swarm's worlds with hundreds of cells passed before the merges, and now ends with six voters of seven in a cell. It is an expected failure of its own (607), with the same limits. With eight minutes of settling it recovers, so it is slow and not stuck. The cause is not traced.
+
+## One controller
+
+No second reader yet.
+
+- `crowds::muffle`, which two stories of bad relays use, caught only packets of the reliable lane. A crowd's batches now go unacknowledged, so it also catches every message of a feed. The stories' limits are the same.
+- The stories of 530, 621, 622, 623 and K34 lost their `should_panic`, and nothing else.

@@ -35,7 +35,7 @@ const SERVED: Duration = Duration::from_secs(7);
 /// One who would give its branch of the invitation tree too many votes would be dropped again as soon as it had its seat.
 fn would_get_a_vote(net: &Net, group: &Group, peer: PeerId) -> bool {
     let voters = Vec::from_iter(group.config().voters().map(|it| it.contact.id).chain([peer]));
-    !net.withheld(&voters, |&it| it).contains(&peer)
+    !net.withheld(&voters, |it| it).contains(&peer)
 }
 
 impl Leadership {

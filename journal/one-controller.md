@@ -1,0 +1,1 @@
+# One controller for a cell, and one score for its coordinator
