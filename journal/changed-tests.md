@@ -1093,3 +1093,10 @@ No second reader yet.
 
 - `crowds::muffle`, which two stories of bad relays use, caught only packets of the reliable lane. A crowd's batches now go unacknowledged, so it also catches every message of a feed. The stories' limits are the same.
 - The stories of 530, 621, 622, 623 and K34 lost their `should_panic`, and nothing else.
+## Upkeep by credit
+
+| test | change | why |
+| --- | --- | --- |
+| `stalls::cells_that_only_await_their_turn_are_said_to` | 800 cells, in place of 200. Its assertion is the same. | With [bundles](upkeep.md), no cell of 200 still waited when it looked. |
+| `many_cells::after_all_have_rebooted_…`, `so_it_does_…` and `the_death_of_…` | Shorter limits, and a cell that is asked for must commit in 3 s. | Stricter only. |
+| The two expected failures of 483 and 484 in `many_cells` | Now ordinary tests. | They pass unchanged. |

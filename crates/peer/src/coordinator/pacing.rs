@@ -149,6 +149,11 @@ impl Pacing {
         has_turn
     }
 
+    /// An entry that is full already would gain nothing by waiting for the processor.
+    pub fn on_full_entry(&mut self) {
+        self.longest_for_processor = Duration::ZERO;
+    }
+
     /// When the next entry may be proposed.
     pub fn opens_at(&self, net: &Net) -> Time {
         let is_congested = !net.wait().is_zero() && net.now < self.proposed + LONGEST_WAIT;

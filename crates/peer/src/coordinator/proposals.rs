@@ -113,6 +113,9 @@ impl Coordinator {
 
         let copies = self.cascade.copies(desk.group);
         self.charge_entry(&desk.env.net, data.len(), copies);
+        if self.queued_bytes >= room {
+            self.pacing.on_full_entry();
+        }
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 

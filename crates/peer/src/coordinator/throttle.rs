@@ -55,7 +55,7 @@ impl Reserve {
     /// The share of the uplink that is left for the cell, in percent.
     fn share(self) -> u64 {
         match self {
-            Self::Least => 74,
+            Self::Least => 72,
             Self::Some => 57,
             Self::Most => 36,
         }

@@ -12,7 +12,7 @@ use crate::{Boot, Origin};
 const TALKS: &str = "Message CellRequest Answer CellMessage Comparison";
 
 /// What gets through from anybody, each for its reason.
-const OPEN: [(&str, &str); 6] = [
+const OPEN: [(&str, &str); 7] = [
     (
         "a newcomer needs them",
         "Overlay, Request Apply, Route Where, Route Here, Route NotHere, Route WhereAreYou, Answer Beside, \
@@ -34,6 +34,7 @@ const OPEN: [(&str, &str); 6] = [
         Signing Sign, Signing Signed, Signing Dial, Vetting Endorse, Vetting Endorsed, Vetting Doubt, Vetting Opinion, Vetting Overdue, \
         Vetting Unanswered, Vetting Recruit, Vetting Neglects",
     ),
+    ("each message in it is screened", "Bundle"),
     ("silence would mislead", "Poll Ask"),
     ("only from a founder", "Offer Woken"),
 ];
@@ -68,7 +69,7 @@ fn every_kind() -> Vec<(String, Message)> {
                 let mut name: Vec<_> = words(&text).filter(|word| variants.contains(*word)).collect();
                 name.dedup();
                 name.truncate(match message {
-                    Message::Group(..) | Message::Overlay(_) => 1,
+                    Message::Group(..) | Message::Overlay(_) | Message::Bundle(_) => 1,
                     Message::Request(_, CellRequest::FromCell { .. } | CellRequest::Thaw(..))
                     | Message::Feed(_, FeedTalk::Word(_)) => 3,
                     _ => 2,

@@ -141,8 +141,9 @@ impl Leadership {
     pub(super) fn hand_to_relief(&mut self, net: &Net, group: &mut Group) {
         let Some(relief) = self.relief.and_then(|it| group.config().on_peer(it)).copied() else { return };
         let (ours, theirs) = (net.links.own_vitals(), net.vitals(relief.contact.id));
+        // By the same figure as it was recruited by: the vitals may follow a sag only seconds later.
         if relief.voter
-            && theirs.uplink_kbit > ours.uplink_kbit * RELIEVES.0 / RELIEVES.1
+            && theirs.uplink_kbit > net.links.cautious_kbit() * RELIEVES.0 / RELIEVES.1
             && net.standing(relief.contact.id) != Standing::Down
             && theirs.condition == Condition::Well
             && group.keeps_up(net.now, relief.id)

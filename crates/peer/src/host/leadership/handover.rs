@@ -162,6 +162,11 @@ impl Leadership {
         if watchers >= CROWD {
             self.flee_an_upload(members, net, group, crowd);
         }
+        // Each turn that is waited for is longer than the last.
+        if self.is_buried(net) && group.is_established() && !group.is_handing_over() {
+            let own_score = self.scores(members, net, group, crowd).own(false);
+            self.seek_relief(members, net, group, crowd, own_score);
+        }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
         let has_slow_watcher = || {
             let is_slow = |(it, _): (wire::Contact, _)| net.vitals(it.id).is_slow();
@@ -209,6 +214,11 @@ impl Leadership {
             self.handover_at = net.now + SETTLE_IN;
         }
         wake
+    }
+
+    /// Whether a crowd brings more datagrams than our processor has time for, however few entries we make.
+    fn is_buried(&self, net: &Net) -> bool {
+        self.watchers >= CROWD && self.cannot_carry(net) && !net.processor.lapse(net.now).is_zero()
     }
 
     /// Hands over if players wait for nothing but our disk. Returns when to look again.
@@ -287,7 +297,7 @@ impl Leadership {
         // A crowd strains any line, and loses seconds to a successor that has yet to dial it.
         let is_overrun = if crowd < LARGE_CROWD { ours.is_strained() } else { ours.is_overrun() };
         let waits_for_disk = self.disk_lag.is_some_and(|(_, since)| net.now - since >= DISK_LAG);
-        if crowd == 0 || ours.condition != Condition::Well || is_overrun || waits_for_disk {
+        if crowd == 0 || ours.condition != Condition::Well || is_overrun || waits_for_disk || self.is_buried(net) {
             return Duration::ZERO;
         }
         (net.links.typical_round_trip() * NOTICE_TRIPS + time_to_dial(net.vitals(successor), crowd)).min(LONGEST_NOTICE)

@@ -90,9 +90,11 @@ impl Leadership {
     /// unless the crowd cannot be carried at all.
     pub(super) fn counts_processors(&self, net: &Net, group: &Group, crowd: usize) -> bool {
         let limited = group.config().voters().filter(|it| net.site(it.contact.id).computing_ms(crowd) > 0);
-        net.now >= self.held_until
-            || net.links.own_vitals().datagrams_per_s() < LEAST_DATAGRAMS_EACH * self.watchers as u32
-            || limited.count() < 2
+        net.now >= self.held_until || self.cannot_carry(net) || limited.count() < 2
+    }
+
+    pub(super) fn cannot_carry(&self, net: &Net) -> bool {
+        net.links.own_vitals().datagrams_per_s() < LEAST_DATAGRAMS_EACH * self.watchers as u32
     }
 
     pub(super) fn margin(&self, net: &Net) -> u32 {
