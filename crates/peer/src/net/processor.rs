@@ -94,7 +94,7 @@ impl Processor {
 
     /// Zero if it has lately had time for everything.
     pub fn limit_per_s(&self) -> u16 {
-        self.limit.map_or(0, |(per_s, _)| per_s as u16)
+        self.limit.map_or(0, |(per_s, _)| per_s.round() as u16)
     }
 
     fn dared_per_s(&self, now: Time) -> Option<f32> {
