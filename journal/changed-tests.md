@@ -1093,6 +1093,15 @@ No second reader yet.
 
 - `crowds::muffle`, which two stories of bad relays use, caught only packets of the reliable lane. A crowd's batches now go unacknowledged, so it also catches every message of a feed. The stories' limits are the same.
 - The stories of 530, 621, 622, 623 and K34 lost their `should_panic`, and nothing else.
+## Words on views, and old disks
+
+No second reader yet.
+
+- `packets::events_that_have_gone_ahead_…` again sums 100 actions. They come to 412, and the limit is 490 where it was 510. An action during which any peer probes its uplink is done again, since those probes were the unexplained bursts.
+- The three planted bugs no longer turn the words off. Each story runs with the bug and `NeedNoWords`, and must be caught as before. It also runs with the bug alone, where no player may be misled. `without_the_words_players_are_shown_them` is aimed at the words alone.
+- `rolled_back_disks::no_word_opens_…` demanded that `vouch` be taken while the friend is cut off, and `old_folders::a_lone_voter_that_has_lost_one_saved_action_…` once he has left. That was K5. Both now demand the refusal. The second then expels him, and goes on as before.
+- The expected failure `forged_thaws::nor_if_one_of_those_keys_…` passed once the liar happened to hand the custodian over. It now demands no successor on any of four seeds.
+- `settled_custodian` waits for a coordinator that stays 60 s, where it was 30. A review of the root's place at 45 s handed it over, and two stories of `custodians::` found their scenes not set.
 ## Upkeep by credit
 
 | test | change | why |

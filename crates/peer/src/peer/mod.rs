@@ -190,6 +190,9 @@ impl Peer {
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
+            Input::GamePanicked(fault) => {
+                self.env.report_fault(fault.cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault)
+            }
             Input::ClientCame(client) => {
                 self.player.on_client(client);
                 self.greet(client);
