@@ -87,7 +87,8 @@ A follower keeps its second state across an election if its log's hash is the sa
 
 The digest covers the view, the private parts of those who are shown it, and those outcomes. The coordinator holds its answers until a majority's match, and a drafted reply counts only receipts that match.
 A player who follows the events needs no view, so its reply now has no private part and waits for nothing. A view that no reply has confirmed is dropped when the coordinator changes.
-`majoritys_word::a_fresh_view_…`, `nor_is_an_action_refused_…` and `planted::no_player_of_a_crowd_…` each also run with the words off, and then show the mistake.
+`majoritys_word::a_fresh_view_…` and `nor_is_an_action_refused_…` each also run with the words off, and then show the mistake. For a crowd, `planted::without_the_words_…` does that.
+We have not measured what these changes cost in delay or processor time. The stories of trips, packets and crowds keep their limits.
 
 ## What is left
 

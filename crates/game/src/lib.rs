@@ -232,7 +232,7 @@ pub trait Cell: Send + Sync {
     /// The player has come online, or gone offline. The avatar stays in the cell either way.
     fn set_present(&mut self, player: PlayerId, present: bool, out: &mut Effects);
 
-    /// What every watcher sees.
+    /// What every watcher sees. Voters compare this and the private parts, so the same state must give the same bytes.
     fn view(&self) -> Bytes;
 
     /// What only this player sees.

@@ -104,8 +104,8 @@ pub fn restored(why: Restored, reader: &Reader) -> String {
              confirm it. If it was the last to leave there are none."
         }
         Restored::Contested => {
-            "Another player's peer says that this folder is an old copy, or its files or other hardware suggest so. It \
-             saves nothing until other voters confirm it. If its disk has not been restored, and no clone of it has run, \
+            "Another player's peer says that this folder is an old copy, or its files suggest so, or its disk is in another \
+             machine. It saves nothing until other voters confirm it. If its disk has not been restored, and no clone of it has run, \
              `driftmoor vouch` opens it, once any peer that says otherwise is expelled. Otherwise put the newest \
              copy back, if there is one."
         }

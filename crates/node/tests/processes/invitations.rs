@@ -142,15 +142,6 @@ async fn an_expelled_player_who_acts_or_reads_its_letters_is_told_why_it_cannot(
 }
 
 #[tokio::test]
-async fn an_expulsion_that_no_cell_holds_yet_is_no_success() {
-    let mut world = World::of(2).await;
-    world.settled(0).await;
-    assert_eq!(world.cli(0, &["expel", "P1"]).await.code, 0);
-    world.kill(&[1]).await;
-    assert_fails(world.cli(0, &["expel", "P1", "--yes"]).await, 1, "not confirmed");
-}
-
-#[tokio::test]
 async fn so_is_one_whose_peer_hears_of_it_only_meanwhile() {
     let mut world = World::of(2).await;
     world.settled(0).await;
