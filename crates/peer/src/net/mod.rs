@@ -12,6 +12,7 @@ mod distrust;
 mod domains;
 mod goodbye;
 mod orders;
+mod processor;
 mod providers;
 mod rendezvous;
 mod repeats;
@@ -51,6 +52,8 @@ const LONGEST_PROMPT: usize = 6 << 10;
 const LONGEST_FOR_GROUP: usize = 48 << 10;
 /// Longer than one entry takes to reach a whole group.
 const BACKED_UP: Duration = Duration::from_millis(80);
+/// Partners raise the alarm over a peer that is silent for this long.
+const LONG_LAPSE: Duration = Duration::from_millis(200);
 /// A peer that is cut off from a big world remembers far more contacts than this.
 const FEW_REMEMBERED: usize = 32;
 
@@ -124,6 +127,7 @@ pub(crate) struct Net {
     /// Once this peer has been asked to quit.
     pub goodbye: Option<Goodbye>,
     pub crowd_meter: crowd_meter::CrowdMeter,
+    pub processor: processor::Processor,
     /// Until when a recruit that was invited may yet ask for its first chunk.
     pub expects_copying_until: Time,
     /// When the share of the uplink for receipts will have carried all that were sent.
@@ -413,6 +417,22 @@ impl Net {
         }
     }
 
+    /// Call it once all of a turn's datagrams have left.
+    pub fn end_turn(&mut self) {
+        let had_limit = self.processor.limit_per_s() > 0;
+        self.processor.end_turn(self.now, self.links.datagrams());
+        if !had_limit && self.processor.lapse(self.now) > LONG_LAPSE {
+            self.links.warn_of_lateness(self.now);
+        }
+        self.links.set_datagram_limit(self.processor.limit_per_s());
+    }
+
+    /// Much work is coming, and this peer may have time for only so many datagrams a second.
+    pub fn doubt_processor(&mut self, per_s: u32) {
+        self.processor.doubt(self.now, per_s);
+        self.links.warn_of_lateness(self.now);
+    }
+
     pub fn note(&mut self, note: Note) {
         self.effects.push(Effect::Note(note));
     }
@@ -540,6 +560,7 @@ impl Net {
             distrusted: Vec::new(),
             goodbye: None,
             crowd_meter: Default::default(),
+            processor: Default::default(),
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),
             sent: 0,
