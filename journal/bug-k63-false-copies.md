@@ -14,7 +14,15 @@ A peer that hosts every cell now asks for changes too, if it lacks anything.
 
 **Tests.** `a_copy_that_no_true_one_could_replace_is_not_taken` fails if the limit is taken out. It makes a round's requests itself, so the node's one call is not under test. `inquiries/ceilings.rs` tests the way out.
 
+## A second host confirms each copy
+
+A copy with a likely tip was still taken, and stayed until the cell had passed it. Now the peer asks the cell's voters for a digest of the copy's checkpoint and entries (`backup/digest.rs`).
+It keeps as much as two of them have, so a forged last entry costs only that entry. That is one more round trip for each copy that is fetched, and none for a cell that the peer hosts.
+
+A plain yes or no was tried on paper. It would refuse every copy of a frozen cell whose hosts end at different entries. A digest of the replayed state would not need equal checkpoints, but costs each host a replay.
+`nor_is_one_with_an_entry_that_was_never_proposed` was the expected failure.
+
 ## What is left
 
-Copies are redacted, so no certificate covers them. One with a likely tip is taken, and stays until the cell has passed it. `refound` takes a host's word as before. `backup` takes only [images that a majority has signed](bug-561-cuts.md), but for a cell that misses the cut.
-Fetching each copy's hash at one index from a second host would end that, and was not built. `nor_is_one_with_an_entry_that_was_never_proposed` is expected to fail.
+Copies are redacted, so no certificate covers them. Where one host of a cell is online, its word is all there is. `refound` takes a friend's word too, since that friend may have the only copy.
+`backup` takes only [images that a majority has signed](bug-561-cuts.md), but for a cell that misses the cut. No test shows this rest: the lab's liar has no false digest, and no folder to offer.

@@ -1086,3 +1086,10 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
   All are still played, and those for the old coordinator now go to the present one too.
 - `starved::a_crowd_does_not_bury_…` is expected to fail ([623](bug-623-a-starved-crowd-stays-behind.md)). It checks the promises before the shares.
 - Seed 41000000003 of the swarm's worlds with hundreds of cells passed before the merges, and now ends with six voters of seven in a cell. It is an expected failure of its own (607), with the same limits. With eight minutes of settling it recovers, so it is slow and not stuck. The cause is not traced.
+
+## Copies that a second host confirms
+
+| test | change |
+| --- | --- |
+| `tests::no_cell_is_emptied_for_want_of_a_vector_clock` | 100 seeds again, and each must set the scene. The original scene, without the earlier copy, is judged again at every seed in `nor_without_the_earlier_copy_while_the_log_has_the_arrival`, which allows no emptied cell where the old test allowed some. Where a checkpoint hides the arrival it is still K7. |
+| `false_reports::takes_a_copy` | It also asks for the hosts' digests, as a round of copying now does. |

@@ -18,6 +18,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use game::Game;
 use peer::backup::{Outline, Patch, Snapshot, Survey};
+use peer::succession::Collect;
 use tokio::time::Instant;
 use wire::{CellId, World};
 
@@ -31,7 +32,7 @@ const MAX_ROUNDS: usize = 200;
 /// Copies are written after so long whether or not they fit each other, which they may never do while friends travel.
 const COPYING: Duration = Duration::from_secs(5);
 
-/// Copies that are being brought up to date through a running peer. Each is as one of its hosts has it.
+/// Copies that are being brought up to date through a running peer. Each is as two of its hosts have it.
 struct Gathering {
     game: &'static dyn Game,
     world: World,
@@ -91,7 +92,10 @@ impl Gathering {
         let old = self.newest.get(&cell).map(wire::encode).unwrap_or_default();
         let patch = client.copy(cell, wire::encode(&Outline::of(&old))).await.ok()?;
         let snapshot: Snapshot = wire::decode(&wire::decode::<Patch>(&patch).ok()?.apply(&old)?).ok()?;
-        (snapshot.cell == cell).then_some(snapshot)
+        if snapshot.cell != cell {
+            return None;
+        }
+        snapshot.confirmed_by(&collect::ask_own(client, Collect::Digests(cell, snapshot.stretch())).await.ok()?)
     }
 
     fn is_news(&self, snapshot: &Snapshot) -> bool {

@@ -24,6 +24,7 @@
 //! cell is outdated. If they never were committed, they are a future that nothing else contradicts.
 
 mod cut;
+mod digest;
 mod erased;
 mod image;
 mod inbox;
@@ -44,6 +45,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
 
 pub use self::cut::{going_back, still_needed};
+pub(crate) use self::digest::Digest;
+pub use self::digest::{Digests, Stretch};
 pub use self::inbox::InboxCopy;
 pub use self::patch::{Outline, Patch};
 pub use self::refound::{Losses, NewWorld};

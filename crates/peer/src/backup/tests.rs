@@ -469,14 +469,33 @@ fn one_arrival_ahead(history: &mut History) -> Option<(Vec<Snapshot>, Snapshot, 
 
 #[test]
 fn no_cell_is_emptied_for_want_of_a_vector_clock() {
-    for seed in 0..50 {
+    let mut cases = 0;
+    for seed in 0..100 {
         let mut history = History::new(seed, false).play(STEPS);
         let Some((mut copies, _, oldest)) = one_arrival_ahead(&mut history) else { continue };
+        cases += 1;
         copies.push(oldest);
         let new = history.refound(&copies);
         judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
         assert_eq!(new.losses.emptied_cells, [].into(), "seed {seed}");
     }
+    assert_eq!(cases, 100, "the scene is not always set");
+}
+
+#[test]
+fn nor_without_the_earlier_copy_while_the_log_has_the_arrival() {
+    let mut cases = 0;
+    for seed in 0..100 {
+        let mut history = History::new(seed, false).play(STEPS);
+        let (copies, before, _) = one_arrival_ahead(&mut history).expect("somebody arrives");
+        let new = history.refound(&copies);
+        judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        if !copies[before.cell.0 as usize].entries.is_empty() {
+            assert_eq!(new.losses.emptied_cells, [].into(), "seed {seed}");
+            cases += 1;
+        }
+    }
+    assert!(cases >= 80, "only {cases} have the arrival in the log");
 }
 
 #[test]

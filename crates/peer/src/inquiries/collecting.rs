@@ -35,6 +35,8 @@ pub enum Collect {
     Cut(CellId, crate::cell::Cut),
     /// The cell's voters who are not known to be down, and whether it has a coordinator.
     Hosts(CellId),
+    /// The [`Digests`](crate::backup::Digests) of the cell's voters.
+    Digests(CellId, crate::backup::Stretch),
 }
 
 /// Who rules the world and who is out of it.
@@ -51,7 +53,7 @@ impl Collect {
     pub(super) fn ask(self, net: &mut Net, serial: Tag) {
         match self {
             Self::Friends | Self::Lineage | Self::Uptime | Self::IsOut(_) | Self::Standings(_) => {}
-            Self::Cut(..) | Self::Hosts(_) => {}
+            Self::Cut(..) | Self::Hosts(_) | Self::Digests(..) => {}
             Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
             Self::Clocks(friend) => net.send(&friend, Message::Copies(CopyTalk::Clocks { serial })),
             Self::Log(friend, cell) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell })),

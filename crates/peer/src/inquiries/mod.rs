@@ -5,6 +5,7 @@ mod ceilings;
 mod changes;
 mod collecting;
 mod cutting;
+mod digests;
 mod posting;
 mod reading;
 
@@ -16,6 +17,7 @@ use wire::{Blob, CellId, Data, Epoch, Hash, PeerId, Time};
 pub use self::ceilings::Ceilings;
 use self::changes::Changes;
 pub use self::collecting::{Collect, Standings};
+pub(crate) use self::digests::Digesting;
 use self::reading::ReadMarks;
 pub(crate) use self::reading::Reading;
 use crate::ClientId;
@@ -83,6 +85,7 @@ pub(crate) enum Subject {
     Snapshot,
     Cut(crate::cell::Cut),
     Copy(Outline),
+    Digests(Box<Digesting>),
     /// Of all cells.
     Changes,
     Chunk(Hash),
@@ -259,6 +262,7 @@ impl Inquiries {
         for Inquiry { client, tag, .. } in self.open.extract_if(.., is_over) {
             env.net.reply(client, Reply::Read { tag, data: Data(self.changes.encode()) });
         }
+        self.answer_with_digests(&mut env.net);
         for inquiry in self.open.iter_mut().filter(|inquiry| now >= inquiry.next) {
             let voters = env.routes.hint(inquiry.cell).map_or(&[][..], |hint| &hint.voters);
             let unknown = voters.is_empty();
@@ -287,6 +291,7 @@ impl Inquiries {
                     env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY }));
                 }
                 Subject::Collect(ref what) => what.ask(&mut env.net, inquiry.serial),
+                Subject::Digests(ref mut it) => it.ask(&mut env.net, inquiry.cell, inquiry.serial, voters),
                 Subject::Changes => self.changes.ask(&mut env.net),
                 // The coordinator's is the newest, but any voter's will do.
                 Subject::Copy(ref outline) if !unknown => {
@@ -306,7 +311,7 @@ impl Inquiries {
                 _ if !unknown && inquiry.tries == 0 => {}
                 Subject::Changes | Subject::Collect(_) => {}
                 // A late copy says nothing against the coordinator.
-                Subject::Copy(_) => env.routes.search(&mut env.net, inquiry.cell),
+                Subject::Copy(_) | Subject::Digests(_) => env.routes.search(&mut env.net, inquiry.cell),
                 // Looking at a cell is no reason for it to be born, and one that was not found is sought only once.
                 Subject::StaleRead(_) if inquiry.tries == 0 || inquiry.named.is_some() => {
                     env.routes.search(&mut env.net, inquiry.cell)

@@ -6,7 +6,7 @@ use protocol::Tag;
 use serde::{Deserialize, Serialize};
 use wire::CellId;
 
-use crate::backup::Outline;
+use crate::backup::{Digest, Outline, Stretch};
 
 /// Between friends who keep copies of a small world.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +43,16 @@ pub(crate) enum CopyTalk {
     /// What do your replicas' clocks read? It is answered with `Collected`.
     Clocks {
         serial: Tag,
+    },
+    /// What is in this stretch of your log?
+    Digest {
+        serial: Tag,
+        cell: CellId,
+        stretch: Stretch,
+    },
+    Digested {
+        serial: Tag,
+        digest: Option<Digest>,
     },
 }
 

@@ -161,7 +161,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Friends { .. } => 250,
         Message::Route(_, RouteTalk::Afar(..)) | Message::Request(_, CellRequest::Mail(..)) => 100,
         // A cell to hash. What is sent of it is paced as chunks are.
-        Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { .. }) => 20,
+        Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { .. } | CopyTalk::Digest { .. }) => 20,
         // A piece to read, which is then paced in the same way, or the whole folder.
         Message::Copies(CopyTalk::CollectPart { part: Part::Piece(..), .. }) => 2,
         Message::Copies(CopyTalk::CollectPart { part: Part::Index, .. }) => 1000,

@@ -334,6 +334,8 @@ impl Peer {
             }
             CopyTalk::Clocks { serial } => self.host.serve_clocks(net, from, serial),
             CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
+            CopyTalk::Digest { serial, cell, stretch } => self.host.serve_digest(net, from, serial, cell, stretch),
+            CopyTalk::Digested { serial, digest } => self.inquiries.on_digest(net, from.id, serial, digest),
             CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
         }
     }

@@ -84,6 +84,10 @@ impl Peer {
                 })
             }
             Collect::Cut(cell, cut) => return self.inquiries.begin(net, client, tag, cell, Subject::Cut(cut)),
+            Collect::Digests(cell, stretch) => {
+                let subject = Subject::Digests(Box::new(crate::inquiries::Digesting::of(stretch)));
+                return self.inquiries.begin(net, client, tag, cell, subject);
+            }
             Collect::Hosts(cell) => {
                 let hint =
                     self.host.hint(net, cell).or_else(|| self.env.routes.hint(cell).cloned()).unwrap_or_default();

@@ -8,8 +8,9 @@ use peer::Ceilings;
 use peer::Falsehood::*;
 use peer::backup::{Patch, Snapshot, Tip};
 use peer::hostile::Lie;
+use peer::succession::Collect;
 use stage::PeerNo;
-use wire::{Bytes, CellId, Data, PeerId, decode};
+use wire::{Bytes, CellId, Data, PeerId, decode, encode};
 
 use crate::lying_voters::at_play;
 use crate::overview::overview;
@@ -21,13 +22,26 @@ fn data_of(reply: Reply) -> Bytes {
     data.0
 }
 
-/// Fetches a copy as a round of copying does, and says whether it may be kept.
+/// Fetches a copy as a round of copying does, and says whether all of it may be kept.
 fn takes_a_copy(sim: &mut Sim, friend: PeerNo, cell: CellId) -> bool {
     let changes = data_of(sim.ask(friend, |tag| Request::Changes { tag }));
     let (_, ceilings): (BTreeMap<CellId, Tip>, Ceilings) = decode(&changes).unwrap();
+    let (copy, confirmed) = copy_of(sim, friend, cell);
+    ceilings.admit(cell, copy.tip()) && confirmed == Some(copy)
+}
+
+/// What one host gives, and what the others confirm of it.
+fn copy_of(sim: &mut Sim, friend: PeerNo, cell: CellId) -> (Snapshot, Option<Snapshot>) {
     let patch = data_of(sim.ask(friend, |tag| Request::Copy { tag, cell, have: Data::default() }));
     let copy: Snapshot = decode(&decode::<Patch>(&patch).unwrap().apply(&[]).unwrap()).unwrap();
-    ceilings.admit(cell, copy.tip())
+    let confirmed = confirm(sim, friend, &copy);
+    (copy, confirmed)
+}
+
+fn confirm(sim: &mut Sim, friend: PeerNo, copy: &Snapshot) -> Option<Snapshot> {
+    let what = Data(encode(&Collect::Digests(copy.cell, copy.stretch())));
+    let digests = data_of(sim.ask(friend, |tag| Request::Collect { tag, what }));
+    copy.confirmed_by(&decode(&digests).unwrap())
 }
 
 #[test]
@@ -43,11 +57,34 @@ fn a_copy_that_no_true_one_could_replace_is_not_taken() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K63: a false copy is taken")]
 fn nor_is_one_with_an_entry_that_was_never_proposed() {
     let (mut sim, friend, cell, liar) = at_play();
     sim.have_lie(liar, &[ForgeCopy]);
-    assert!(!takes_a_copy(&mut sim, friend, cell), "known issue K63: a false copy is taken");
+    assert!(!takes_a_copy(&mut sim, friend, cell), "a false copy is taken");
+    let (forged, confirmed) = copy_of(&mut sim, friend, cell);
+    assert_eq!(confirmed.map(|it| it.end().0 + 1), Some(forged.end().0), "what is true of it is not kept");
+}
+
+#[test]
+fn true_copies_are_confirmed_whether_their_cells_are_busy_or_idle_and_when_one_host_is_left() {
+    let mut sim = Sim::story("peers.online = 12\nworld.cells_per_peer = 1\nworld.cell_kb = 0\nplayers.actions_per_s = 4");
+    let (cells, mut refused) = (Vec::from_iter((0..12).map(CellId)), 0);
+    for _ in 0..4 {
+        sim.run_for(secs(10));
+        refused += cells.iter().filter(|&&cell| copy_of(&mut sim, PeerNo(0), cell).1.is_none()).count();
+    }
+    // A busy cell may take a checkpoint between the two questions.
+    assert!(refused <= 1, "{refused} of 48 were refused");
+    sim.obey(stage::Order::Settle);
+    sim.run_for(secs(20));
+    for &cell in &cells {
+        assert!(takes_a_copy(&mut sim, PeerNo(0), cell), "cell {cell}");
+    }
+    let hosted = *cells.iter().find(|&&cell| sim.voters(cell).contains(&PeerNo(0))).unwrap();
+    let (copy, _) = copy_of(&mut sim, PeerNo(0), hosted);
+    sim.all_but(&[PeerNo(0)]).into_iter().for_each(|peer| sim.crash(peer, stage::scenario::DiskFate::Kept));
+    sim.run_for(secs(30));
+    assert_eq!(confirm(&mut sim, PeerNo(0), &copy), Some(copy));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use link::Class;
 use protocol::Tag;
 use wire::{Blob, Bytes, CellId, Contact, Time, encode};
 
-use crate::backup::{Outline, Patch, Snapshot, Tip};
+use crate::backup::{Outline, Patch, Snapshot, Stretch, Tip};
 use crate::host::Host;
 use crate::host::replica::Replica;
 use crate::io::Collector;
@@ -46,6 +46,11 @@ impl Host {
         {
             answer(net, to, serial, encode(&snapshot));
         }
+    }
+
+    pub fn serve_digest(&self, net: &mut Net, to: Contact, serial: Tag, cell: CellId, stretch: Stretch) {
+        let digest = self.best_log(cell).and_then(|log| Snapshot::of_whole_log(cell, log)?.digest(stretch));
+        net.send(&to, Message::Copies(CopyTalk::Digested { serial, digest }));
     }
 
     pub fn serve_part(net: &mut Net, Collector { friend, serial, .. }: Collector, data: Bytes) {
