@@ -39,7 +39,8 @@ impl Snapshot {
         let Checkpoint { index, epoch, state, chunks, .. } = &self.checkpoint;
         let end = stretch.end.min(self.end());
         let entries = &self.entries[..end.0.checked_sub(index.0)? as usize];
-        (*index == stretch.checkpoint).then(|| Digest { end, hash: Hash::of(&encode(&(epoch, state, chunks, entries))) })
+        (*index == stretch.checkpoint)
+            .then(|| Digest { end, hash: Hash::of(&encode(&(epoch, state, chunks, entries))) })
     }
 
     /// As much of it as two hosts have, or the only one who is online. `None` if that is not even its checkpoint.

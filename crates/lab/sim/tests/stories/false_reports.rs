@@ -67,7 +67,8 @@ fn nor_is_one_with_an_entry_that_was_never_proposed() {
 
 #[test]
 fn true_copies_are_confirmed_whether_their_cells_are_busy_or_idle_and_when_one_host_is_left() {
-    let mut sim = Sim::story("peers.online = 12\nworld.cells_per_peer = 1\nworld.cell_kb = 0\nplayers.actions_per_s = 4");
+    let mut sim =
+        Sim::story("peers.online = 12\nworld.cells_per_peer = 1\nworld.cell_kb = 0\nplayers.actions_per_s = 4");
     let (cells, mut refused) = (Vec::from_iter((0..12).map(CellId)), 0);
     for _ in 0..4 {
         sim.run_for(secs(10));
@@ -80,11 +81,11 @@ fn true_copies_are_confirmed_whether_their_cells_are_busy_or_idle_and_when_one_h
     for &cell in &cells {
         assert!(takes_a_copy(&mut sim, PeerNo(0), cell), "cell {cell}");
     }
-    let hosted = *cells.iter().find(|&&cell| sim.voters(cell).contains(&PeerNo(0))).unwrap();
-    let (copy, _) = copy_of(&mut sim, PeerNo(0), hosted);
-    sim.all_but(&[PeerNo(0)]).into_iter().for_each(|peer| sim.crash(peer, stage::scenario::DiskFate::Kept));
+    let last = sim.coordinator(cells[0]).unwrap();
+    let (copy, _) = copy_of(&mut sim, last, cells[0]);
+    sim.all_but(&[last]).into_iter().for_each(|peer| sim.crash(peer, stage::scenario::DiskFate::Kept));
     sim.run_for(secs(30));
-    assert_eq!(confirm(&mut sim, PeerNo(0), &copy), Some(copy));
+    assert!(confirm(&mut sim, last, &copy) == Some(copy), "the last host's word is not taken");
 }
 
 #[test]
