@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use wire::{Admission, Contact, Hash, Identity, Invite, PeerId, Planted, ProviderTable, RulesId, World};
 
 pub use self::hosting::Hosting;
+use crate::backup::archive::Schedule;
 use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
 use crate::clock::Clock;
@@ -233,6 +234,12 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     Keeping { game: app.game, world, folder: folder.clone(), address: address.clone(), copies, mail: mail.clone() }
         .start(replicas)?;
     let offer = crate::backup::offer::start(app.game, folder.path().to_owned(), mail.clone())?;
+    let restoring =
+        crate::backup::restoring::start(app.game, folder.path().to_owned(), options.restore_from, mail.clone())?;
+    if let Some(to) = options.backup_to.filter(|_| !is_visit) {
+        let schedule = Schedule::new(app.game, folder.path(), address.clone(), to);
+        schedule.with(options.backup_every.map(Into::into), options.backup_keep).start(mail.clone())?;
+    }
     tokio::spawn(follow_the_network(udp.addr, addr, advertised.is_some(), invited_by, mail.clone()));
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, peer.sought_ancestor(), max_upload_kbit, &mail);
@@ -242,7 +249,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         let _ = has_world.wait_for(|has_world| *has_world).await;
         http::serve(app, served, listener, tabs, mail).await
     });
-    let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer);
+    let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer, restoring);
     tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
         ended = out_of_time => ended.map_err(Into::into),

@@ -69,6 +69,21 @@ pub struct Options {
     #[arg(long, value_name = "SIZE")]
     #[serde(deserialize_with = "parsed")]
     pub max_disk: Option<Size>,
+    // Gains a backup that is never much older than a day; what it costs is in the journal. Off, since it needs a place with
+    // room for the whole world. Set it on one always-on peer. See journal/backups-of-any-size.md.
+    /// Keep dated backups of the world in this folder, for as long as this peer runs
+    #[arg(long, value_name = "FOLDER")]
+    pub backup_to: Option<PathBuf>,
+    /// How often, such as 6h or 15min. Each fetches only what has changed [default: 1day]
+    #[arg(long, value_name = "TIME")]
+    #[serde(deserialize_with = "parsed")]
+    pub backup_every: Option<humantime::Duration>,
+    /// How many of them to keep [default: 7]
+    #[arg(long, value_name = "COUNT")]
+    pub backup_keep: Option<std::num::NonZeroUsize>,
+    /// In a successor that this peer has founded: where the backup that it still rests on has been moved to
+    #[arg(long, value_name = "FOLDER")]
+    pub restore_from: Option<PathBuf>,
     /// A directory that a reboot empties, for the proof that the data folder is no old backup [default: the system's memory]
     #[arg(long, value_name = "DIR", env = "DRIFTMOOR_MARKS")]
     pub marks: Option<PathBuf>,
@@ -119,6 +134,10 @@ impl Options {
             always_on: self.always_on || others.always_on,
             max_upload: self.max_upload.or(others.max_upload),
             max_disk: self.max_disk.or(others.max_disk),
+            backup_to: self.backup_to.or(others.backup_to),
+            backup_every: self.backup_every.or(others.backup_every),
+            backup_keep: self.backup_keep.or(others.backup_keep),
+            restore_from: self.restore_from.or(others.restore_from),
             marks: self.marks.or(others.marks),
             state: self.state.or(others.state),
             leave_with_input: self.leave_with_input,

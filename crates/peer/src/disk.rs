@@ -57,6 +57,8 @@ pub(crate) enum Record {
     LeftBehind,
     /// The signers whose last rulings this founder has yet to fetch from the root.
     Handovers,
+    /// The cells that have yet to be born from the backup that this peer keeps.
+    Dormant,
 }
 
 impl Record {

@@ -59,6 +59,8 @@ pub(crate) struct Attendance {
     /// By the word of any peer that has a copy of them or of their parents, or a route to them. A sum leaves out those that are present.
     pub born: BTreeSet<CellId>,
     pub present: BTreeSet<CellId>,
+    /// How many dormant children each parent has.
+    pub dormant: BTreeMap<CellId, u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -181,6 +183,7 @@ impl Figures {
             frozen: self.frozen.list(),
             counts_offline_cells: self.has_every_cell() && !self.lacks_a_parent,
             endangered: self.endangered.list(),
+            on_backup: self.attendance.dormant.values().copied().fold(0, u32::saturating_add),
             actions: self.actions.timings(),
             crossings: self.crossings.timings(),
             joins: self.joins.timings(),
@@ -262,6 +265,9 @@ impl Attendance {
     fn add(&mut self, other: &Self, world: &World) {
         self.present.extend(other.present.iter().filter(|cell| world.contains(**cell)));
         self.born.extend(other.born.iter().filter(|cell| world.contains(**cell)));
+        for (&parent, &count) in other.dormant.iter().filter(|(parent, _)| parent.0 < tree::parents(world)) {
+            self.dormant.insert(parent, count.min(tree::children(world, parent).len() as u32));
+        }
         self.born.retain(|cell| !self.present.contains(cell));
     }
 }
@@ -310,7 +316,8 @@ mod tests {
     fn an_absent_cell_counts_as_frozen_only_if_every_peer_has_named_its_cells() {
         for missed in [0, 1] {
             let (born, present) = ([CellId(1), CellId(2)].into(), [ROOT, CellId(1)].into());
-            let part = Figures { missed, attendance: Attendance { born, present }, ..Figures::default() };
+            let attendance = Attendance { born, present, ..Attendance::default() };
+            let part = Figures { missed, attendance, ..Figures::default() };
             let mut sum = Figures::default();
             sum.add(&part, &World::new([0; 32], 1, 9));
             sum.count_absent_cells_as_frozen();

@@ -77,3 +77,8 @@ pub fn first_records(seed: u64) -> (Vec<(Key, Bytes)>, Mark) {
     let stamp = Stamp::first(&mut Rng::with_seed(seed));
     (vec![(Record::Stamp.key(), encode(&stamp))], stamp.mark())
 }
+
+/// The record of a founder who is to restore these cells from a backup.
+pub fn dormant_record(new: &crate::backup::NewWorld) -> (Key, Bytes) {
+    (Record::Dormant.key(), crate::host::dormant_record(&new.dormant))
+}

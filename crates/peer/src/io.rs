@@ -122,6 +122,8 @@ pub enum Input {
     PartRead(Box<Collector>, Bytes),
     /// What the folder has, in replicas or in copies. See [`Peer::expect_copies`](crate::Peer::expect_copies).
     CopiesRead(Box<Holdings>),
+    /// The answer to [`Effect::Restore`].
+    CellRestored(Box<RestoredCell>),
     ClientCame(ClientId),
     Request(ClientId, protocol::Request),
     ClientLeft(ClientId),
@@ -164,9 +166,23 @@ pub enum Effect {
     EraseChunk(Hash),
     /// A friend collects for a successor. The shell may pass over this, since the friend asks again.
     ReadPart(Box<Collector>),
+    /// Make this dormant cell from the backup that the world was founded on. The peer asks again until it is answered.
+    Restore(CellId),
     Reply(ClientId, protocol::Reply),
     Note(Note),
     Exit,
+}
+
+/// A cell's first checkpoint in a successor.
+#[derive(Debug)]
+pub struct RestoredCell {
+    pub(crate) cell: CellId,
+    pub(crate) state: Bytes,
+    pub(crate) chunks: group::ChunkList,
+    /// Its time, which has run on since the backup.
+    pub(crate) tick: wire::Tick,
+    /// Those of its chunks that could be read.
+    pub(crate) contents: Vec<(ChunkRef, Bytes)>,
 }
 
 /// A friend's question about this peer's folder, which only the shell can read.

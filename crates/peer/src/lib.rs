@@ -66,7 +66,7 @@ pub use discovery::{Outlook, SearchSchedule};
 pub use inquiries::Ceilings;
 pub use io::{
     Batch, Boot, ClientId, Counter, Edit, Effect, Falsehood, Falsehoods, Guard, Input, Key, Limits, Mark, Note, Origin,
-    Rare, Unreadable,
+    Rare, RestoredCell, Unreadable,
 };
 pub use link::{MAX_DATAGRAM, Usage};
 pub use message::respell;

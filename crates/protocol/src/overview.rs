@@ -33,6 +33,9 @@ pub struct Overview {
     pub counts_offline_cells: bool,
     /// Cells that one more loss would freeze, and in a large world all that are down to seven voters.
     pub endangered: CellList,
+    /// In a successor: the cells that have yet to be born from the backup that its founder keeps.
+    #[serde(default)]
+    pub on_backup: u32,
     /// From a player's action until its peer knew that it was saved. Crossings are timed apart.
     pub actions: Timings,
     pub crossings: Timings,

@@ -78,6 +78,9 @@ pub struct Status {
     /// The avatar is in play, or this peer has seen it set out on the crossing that it is on.
     #[serde(default)]
     pub knows_homestead: bool,
+    /// In a successor that this peer has founded: the cells that only it and its backup have yet.
+    #[serde(default)]
+    pub on_backup: u32,
     /// What the other members of a small world run. In a large one, only those who cannot talk to this peer.
     #[serde(default)]
     pub friends: Vec<FriendsRelease>,

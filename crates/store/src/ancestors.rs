@@ -20,8 +20,16 @@ const MOVING: &str = "moving";
 /// The id of each world that the folder has left, or was about to. It outlasts `ancestors/`, which the player may delete.
 const LEFT_FILE: &str = "ancestors.list";
 /// The anchor stays where it is: to move it would spoil it for a folder that has to go back.
-const OF_ONE_WORLD: [&str; 7] =
-    [LOG_FILE, LINEAGE_FILE, DAMAGED_LOG_FILE, DAMAGED_DIR, CHUNKS_DIR, COPIES_DIR, NEW_INVITE_FILE];
+const OF_ONE_WORLD: [&str; 8] = [
+    LOG_FILE,
+    LINEAGE_FILE,
+    DAMAGED_LOG_FILE,
+    DAMAGED_DIR,
+    CHUNKS_DIR,
+    COPIES_DIR,
+    NEW_INVITE_FILE,
+    crate::RESTORING_FILE,
+];
 
 impl Folder {
     /// `write` is given the old world's folder, and writes the log and chunks of the new one. If it fails, the folder

@@ -21,18 +21,19 @@ use peer::succession::{Sharing, Witnessed};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, RulesId, World};
 
+use crate::archive::{Archive, Bulk, Dated};
 use crate::error::{At, Error};
 use crate::log::salvage::{self, Remains};
 use crate::{CHUNKS_DIR, COPIES_DIR, DAMAGED_DIR, KEY_FILE, LOCK_FILE, LOG_FILE, PROFILE_FILE};
 use crate::{Chunks, Copies, Records, files, log, read_profile};
 
 const MAGIC: [u8; 8] = *b"driftbak";
-const HEADER: usize = MAGIC.len() + 2;
+pub(crate) const HEADER: usize = MAGIC.len() + 2;
 const TRAILER: usize = 8 + 32;
 /// More than any system follows, so a ring of links fails when it is opened.
 const MAX_LINKS: usize = 100;
 /// How the names begin that a peer uses in its folder.
-const OWN_NAMES: [&str; 14] = [
+const OWN_NAMES: [&str; 15] = [
     KEY_FILE,
     PROFILE_FILE,
     LOG_FILE,
@@ -42,6 +43,7 @@ const OWN_NAMES: [&str; 14] = [
     DAMAGED_DIR,
     crate::ANCESTORS_DIR,
     crate::LINEAGE_FILE,
+    crate::RESTORING_FILE,
     "anchor",
     "api",
     "config",
@@ -69,6 +71,10 @@ pub struct Source {
     pub damage: Vec<Damage>,
     /// A backup has none of that.
     pub witnessed: Witnessed,
+    /// One of an archive's backups, until its images have been [loaded](Self::load_images) into `snapshots`.
+    pub dated: Option<Dated>,
+    /// It is a backup that says so of itself.
+    pub is_partial: bool,
     path: PathBuf,
     chunks: Shelf,
 }
@@ -93,6 +99,7 @@ enum Shelf {
     /// Where each chunk begins, and its length.
     File(File, BTreeMap<Hash, (u64, u32)>),
     Folder([Chunks; 2]),
+    Archive(Bulk),
 }
 
 impl Shelf {
@@ -102,8 +109,11 @@ impl Shelf {
 }
 
 impl Source {
-    /// All of a file is checked at once. A folder's damaged or unreadable chunks count as missing.
+    /// All of a file is checked at once. A folder's or an archive's damaged or unreadable chunks count as missing.
     pub fn open(path: &Path, game: &dyn Game) -> Result<Self, Error> {
+        if Archive::is_at(path) {
+            return Self::open_dated(&Archive::choose(path)?, game);
+        }
         if !path.metadata().at(path)?.is_dir() {
             return Self::open_file(path, game);
         }
@@ -112,6 +122,9 @@ impl Source {
 
     /// The same, but it takes whatever can be read of a folder's damaged log, and of those that were set aside.
     pub fn salvage(path: &Path, game: &dyn Game) -> Result<Self, Error> {
+        if Archive::is_at(path) {
+            return Self::open(path, game);
+        }
         let (source, own) = match Self::open(path, game) {
             Err(Error::DamagedSource(log)) if path.is_dir() => {
                 (Self::open_folder(path, world_in(path, game)?, Records::default())?, Some(log))
@@ -144,9 +157,36 @@ impl Source {
             own_records,
             damage: Vec::new(),
             witnessed: Witnessed::of(&records),
+            dated: None,
+            is_partial: false,
             path: path.to_owned(),
             chunks: Shelf::of(path),
         })
+    }
+
+    fn open_dated(path: &Path, game: &dyn Game) -> Result<Self, Error> {
+        let dated = Dated::open(path, game)?;
+        dated.check_images()?;
+        Ok(Self {
+            world: dated.manifest.world,
+            snapshots: Vec::new(),
+            sound_snapshots: 0,
+            own_records: dated.manifest.own_records.clone(),
+            damage: Vec::new(),
+            witnessed: Witnessed::default(),
+            is_partial: !dated.manifest.is_whole,
+            path: path.to_owned(),
+            chunks: Shelf::Archive(dated.bulk.clone()),
+            dated: Some(dated),
+        })
+    }
+
+    pub fn load_images(&mut self) -> Result<(), Error> {
+        if let Some(dated) = self.dated.take() {
+            self.snapshots = dated.manifest.collection.snapshots(&dated).collect::<Result<_, _>>()?;
+            self.sound_snapshots = self.snapshots.len();
+        }
+        Ok(())
     }
 
     /// For a folder, whose chunks are read only when they are asked for.
@@ -192,6 +232,8 @@ impl Source {
             own_records,
             damage,
             witnessed: Witnessed::default(),
+            dated: None,
+            is_partial: false,
             path: path.to_owned(),
             chunks: Shelf::File(file, places),
         })
@@ -212,6 +254,7 @@ impl Source {
                 contents.transpose().map(|contents| contents.filter(|it| Hash::of(it) == hash).map(Bytes::from))
             }
             Shelf::Folder(all) => Ok(all.iter().find_map(|chunks| chunks.read(hash).ok()?)),
+            Shelf::Archive(bulk) => Ok(bulk.read(hash)),
         };
         found.at(&self.path)
     }
@@ -224,8 +267,12 @@ fn world_in(folder: &Path, game: &dyn Game) -> Result<World, Error> {
     Ok(read_profile(folder, game)?.ok_or_else(|| Error::NoBackup(folder.to_owned()))?.world)
 }
 
+pub(crate) fn trailer_of(header: &[u8], manifest: &[u8]) -> Vec<u8> {
+    [&(manifest.len() as u64).to_le_bytes()[..], &Hash::of_both(&header, manifest).0].concat()
+}
+
 /// Where the trailer says that the manifest begins, the manifest, and the trailer's hash.
-fn manifest_in(file: &File) -> io::Result<Option<(u64, Vec<u8>, Hash)>> {
+pub(crate) fn manifest_in(file: &File) -> io::Result<Option<(u64, Vec<u8>, Hash)>> {
     let len = file.metadata()?.len();
     let Some(end) = len.checked_sub(TRAILER as u64).filter(|&end| end >= HEADER as u64) else { return Ok(None) };
     let (mut length, mut hash) = ([0; 8], [0; 32]);
@@ -244,7 +291,7 @@ fn is_backup(file: &File) -> bool {
         || manifest_in(file).is_ok_and(|found| found.is_some_and(fits))
 }
 
-fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
+pub(crate) fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; len as usize];
     file.read_exact_at(&mut bytes, offset).map(|()| bytes)
 }
@@ -331,9 +378,8 @@ impl Draft {
     pub fn finish(mut self, rules: RulesId, world: World, snapshots: Vec<Snapshot>) -> Result<u64, Error> {
         let manifest = Manifest { rules, world, snapshots, chunks: std::mem::take(&mut self.chunks) };
         let manifest = wire::encode(&(manifest, &self.own_records, &self.damage));
-        let (length, hash) = ((manifest.len() as u64).to_le_bytes(), Hash::of_both(&header(), &manifest));
         let mut finish = || {
-            self.file.write_all(&[&manifest[..], &length, &hash.0].concat())?;
+            self.file.write_all(&[&manifest[..], &trailer_of(&header(), &manifest)].concat())?;
             os::sync_backup(&self.file)?;
             for rival in drafts_of(&self.path).filter(|draft| *draft != self.draft) {
                 let _ = fs::remove_file(rival);
@@ -375,7 +421,7 @@ fn keep_damaged(path: &Path) -> io::Result<()> {
 }
 
 /// Whether a peer might write, erase or lock a file of this name.
-fn is_for_a_peer(path: &Path) -> io::Result<bool> {
+pub(crate) fn is_for_a_peer(path: &Path) -> io::Result<bool> {
     let folder = folder_of(path)?.canonicalize()?;
     let is_data_folder = |it: &Path| it.join(LOCK_FILE).is_file() && it.join(KEY_FILE).is_file();
     let Some(data) = folder.ancestors().find(|it| is_data_folder(it)) else { return Ok(false) };

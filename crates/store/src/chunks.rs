@@ -17,6 +17,10 @@ impl Chunks {
         Self(folder.join(CHUNKS_DIR))
     }
 
+    pub(crate) fn in_dir(dir: PathBuf) -> Self {
+        Self(dir)
+    }
+
     pub fn path(&self, hash: Hash) -> PathBuf {
         self.0.join(hash.to_string())
     }

@@ -41,7 +41,7 @@ impl Copies {
         self.folder.join(COPIES_DIR)
     }
 
-    pub(crate) fn chunks(&self) -> Chunks {
+    pub fn chunks(&self) -> Chunks {
         Chunks::of(&self.dir())
     }
 

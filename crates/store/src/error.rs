@@ -36,6 +36,14 @@ pub enum Error {
     DraftRemoved(PathBuf),
     #[error("{} was stopped on its way to a successor. Start its peer once, which settles that", .0.display())]
     ChangingWorlds(PathBuf),
+    #[error("another backup is being written to {}. Wait for it, or choose another folder", .0.display())]
+    ArchiveInUse(PathBuf),
+    #[error("{} has the backups of another world, so nothing was changed. Choose another folder", .0.display())]
+    OthersArchive(PathBuf),
+    #[error("{} has no finished backup. Nothing was changed. `driftmoor backup` goes on with one that was interrupted", .0.display())]
+    Unfinished(PathBuf),
+    #[error(transparent)]
+    Unreadable(#[from] peer::backup::UnreadableCell),
     #[error("cannot use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
 }

@@ -26,6 +26,7 @@
 //! backup file from which a new world is made, and a [`Draft`] writes such a file.
 
 mod ancestors;
+mod archive;
 mod backup;
 mod chunks;
 mod copies;
@@ -44,6 +45,7 @@ mod records;
 mod seed;
 
 pub use ancestors::{has_left, kept_world, last_left};
+pub use archive::{Archive, Dated, Filling, Manifest, Restoring};
 pub use backup::{Damage, Draft, Source};
 pub use chunks::Chunks;
 pub use copies::Copies;
@@ -66,5 +68,6 @@ pub const DAMAGED_LOG_FILE: &str = "log.damaged";
 pub const DAMAGED_DIR: &str = "damaged";
 pub const NEW_INVITE_FILE: &str = "invite.new";
 pub const ANCESTORS_DIR: &str = "ancestors";
+pub const RESTORING_FILE: &str = "restoring";
 pub const CHUNKS_DIR: &str = "chunks";
 pub const COPIES_DIR: &str = "copies";

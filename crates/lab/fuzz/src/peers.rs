@@ -118,7 +118,7 @@ impl Home {
                     self.completions.push(Input::ChunkStored(chunk.hash));
                 }
                 Effect::ReadChunk(hash) => self.completions.push(Input::ChunkRead(hash, chunks.get(&hash).cloned())),
-                Effect::ReadPart(_) => {}
+                Effect::ReadPart(_) | Effect::Restore(_) => {}
                 Effect::EraseChunk(hash) => _ = chunks.remove(&hash),
                 _ => {}
             }

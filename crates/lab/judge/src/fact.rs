@@ -152,6 +152,8 @@ pub enum Happening {
         over: Duration,
     },
     Degraded(PeerId),
+    BackupBegan,
+    BackedUp(Box<crate::BackedUp>),
 }
 
 /// What can befall one machine of several. No scenario orders it: its lab notices.

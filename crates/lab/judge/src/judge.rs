@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, MemberId, PeerId, Time};
 
 use crate::at::{At, Who};
+use crate::backups::Backups;
 use crate::breakdown::Sighted;
 use crate::cell;
 use crate::census::Claim;
@@ -56,6 +57,7 @@ pub struct Judge {
     cells: Vec<cell::Shard>,
     tally: Tally,
     marks: Vec<Mark>,
+    backups: Backups,
     unreadable: Vec<(At, CellId)>,
     /// Frozen by promises, which the disks' configurations do not show.
     promised: Vec<CellId>,
@@ -85,6 +87,7 @@ impl Judge {
             cells: (0..shards).map(|_| cell::Shard::new(tally())).collect(),
             tally: tally(),
             marks: Vec::new(),
+            backups: Backups::default(),
             unreadable: Vec::new(),
             promised: Vec::new(),
             pages_read: 0,
@@ -267,6 +270,8 @@ impl Judge {
         if let Some(sample) = &mut self.sample {
             posts.iter_mut().flat_map(Post::letters).for_each(|letter| sample.overhear(letter));
         }
+        posts.iter_mut().flat_map(Post::letters).for_each(|letter| self.backups.overhear(letter));
+        self.backups.review(&mut self.tally);
         posts.push(news);
         self.judge_cells(now, posts);
     }
@@ -308,6 +313,7 @@ impl Judge {
         self.hosts.happen(at, &happening, &mut self.tally);
         match happening {
             Happening::Seeded { group, ledger, .. } => {
+                self.backups.seed(group.cell, &ledger.avatars);
                 for &key in &ledger.avatars {
                     let carried =
                         ledger.items.iter().filter(|(_, place)| *place == Place::Avatar(rules::Who::Player(key)));
@@ -362,9 +368,12 @@ impl Judge {
             Happening::Audited(audit) => {
                 self.unreadable.extend(self.hosts.awaits_one_more(audit.cell).then_some((at, audit.cell)));
                 if !self.hosts.may_lack_saves(audit.cell) {
+                    self.backups.audit(at, &audit, &mut self.tally);
                     news.tell(audit.cell, Who::default(), at, CellNews::Audited(audit));
                 }
             }
+            Happening::BackupBegan => self.backups.begin(at),
+            Happening::BackedUp(backup) => self.backups.end(at, backup),
             Happening::Explained(breakdown) => self.tally.breakdown = breakdown,
             Happening::AuditFailed(cell) => self.unreadable.push((at, cell)),
             Happening::PageRead { cell, hash, intact } => {
@@ -411,6 +420,7 @@ impl Judge {
                 frozen_at_end.insert(cell);
             }
         }
+        self.backups.finish(&frozen_ever, &mut self.tally);
         // Every machine is told of every seeded avatar, but only one has run its player.
         let ran = self.players.iter_mut().filter(|player| self.sample.is_none() || player.has_run());
         let claims = ran.map(|player| Claim::of(player)).collect();

@@ -16,6 +16,7 @@
 //! difference only as far as an action that was really sent could have made it.
 
 mod at;
+mod backups;
 mod breakdown;
 mod cell;
 mod census;
@@ -37,6 +38,7 @@ mod tally;
 mod transcript;
 mod violation;
 
+pub use backups::{BackedUp, RestoredCell};
 pub use breakdown::{Breakdown, Cause, CriticalPath, Sighted, Step, Trip};
 pub use durability::{Blow, Estimate, Evidence, NoEvidence, Toll};
 pub use fact::{CutKind, Happening, Household, Life, Outage, Replica, Stock, Tape, Usage, Voters};

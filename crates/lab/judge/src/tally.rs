@@ -182,6 +182,8 @@ pub(crate) struct Tally {
     pub breakdown: Breakdown,
     pub exposure: Exposure,
     pub violations: Violations,
+    /// In the order in which they ended.
+    pub backups: Vec<crate::backups::BackupFigures>,
     /// Only the judge's own tally has any, so they are never absorbed.
     pub excused_cells: crate::hosts::ExcusedCells,
     /// The sum of a hash of every fact, which therefore depends on no order but that of their times.
@@ -197,6 +199,7 @@ impl Tally {
             crowds,
             crowds_back: BTreeMap::new(),
             ordered: None,
+            backups: Vec::new(),
             measures,
             counts,
             gauges,
@@ -336,6 +339,7 @@ impl Tally {
             laggards.into_iter().for_each(|laggard| self.slow(list, laggard));
         }
         self.sighted.extend(other.sighted);
+        self.backups.extend(other.backups);
         self.exposure.absorb(other.exposure);
         self.violations.absorb(other.violations);
         self.digest = self.digest.wrapping_add(other.digest);

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use api::Dialect;
-use judge::{CutKind, Expect, Happening, Judge, Mode, Recorder, Setup};
-use wire::{CellId, Map, PeerId, Time};
+use judge::{BackedUp, CutKind, Expect, Happening, Judge, Mode, Recorder, RestoredCell, Setup};
+use peer::backup::{Collection, Losses, Pieces, Restoration};
+use wire::{CellId, ChunkRef, Map, PeerId, Time};
 
 use crate::scenario::{Direction, Kind};
 use crate::{BadScenario, Group, Groups, Order, PeerNo, Population, Scenario, Shape, StartingWorld};
@@ -56,6 +57,7 @@ pub fn happenings(order: &Order, now: Time, scenario: &Scenario, id: impl Fn(Pee
             let lasts = match event.kind {
                 Kind::Logoff { over, .. } | Kind::Login { over, .. } | Kind::Upgrade { over, .. } => over.0,
                 Kind::Crowd { over, .. } | Kind::Scatter { over, .. } => over.0.saturating_add(stay),
+                Kind::Backup { .. } => Duration::ZERO,
                 _ => stay,
             };
             let lasts = lasts.min(scenario.settles_at() - now);
@@ -83,11 +85,43 @@ pub fn happenings(order: &Order, now: Time, scenario: &Scenario, id: impl Fn(Pee
         Order::Condition { peer, conditions } => {
             vec![Happening::Line { peer: id(*peer), troubled: conditions.has_line_trouble() }]
         }
+        Order::BackUp(_) => vec![Happening::BackupBegan],
         Order::Install(peer) => vec![Happening::Installed(id(*peer))],
         Order::Switch(_) => vec![Happening::Ordered { rules: next::RULES.version }],
         Order::Mend(cut) => vec![Happening::Healed { id: cut.0 }],
         _ => Vec::new(),
     }
+}
+
+/// Founds a successor of a backup, a cell at a time. The backup has so many `bytes`, and has `fetched` so many.
+pub fn backed_up(
+    population: &Population,
+    collection: &Collection,
+    pieces: &impl Pieces,
+    has_chunk: impl Fn(ChunkRef) -> bool,
+    (bytes, fetched): (u64, u64),
+) -> Happening {
+    let (world, gaps) = (*population.world(), &collection.gaps);
+    let restoration = Restoration::of(&next::Next, world, collection, pieces);
+    // One that cannot be made has nothing, which the judge then misses.
+    let restore = |cell| {
+        let (old, new) = restoration.audits(cell, world.succeeded_by([0; 32])).ok()?;
+        let (old, ledger) = (old.and_then(|it| next::Next::audit(it).ok()), next::Next::audit(new).ok()?.ledger);
+        let (version, serial) = old.map(|it| (it.version, it.view.serial)).unwrap_or_default();
+        let mut pages = ledger.pages.iter().chain(&ledger.mural).chain(&ledger.terrain);
+        // A log has the pages that its entries have filled.
+        let lacks_a_page = collection.has_image_of(cell) && !pages.all(|&page| has_chunk(page));
+        let items = ledger.items.iter().map(|(item, _)| item.id).collect();
+        Some(RestoredCell { version, serial, avatars: ledger.avatars, items, lacks_a_page })
+    };
+    Happening::BackedUp(Box::new(BackedUp {
+        is_whole: gaps.lacking.is_empty() && restoration.losses() == Losses::default(),
+        bytes,
+        fetched,
+        downlink_mbit: population.scenario().backup_mbit().unwrap_or_default(),
+        missed: &gaps.frozen | &gaps.lacking,
+        cells: restoration.cells().into_iter().map(|cell| (cell, restore(cell).unwrap_or_default())).collect(),
+    }))
 }
 
 /// The groups as the judge has seen them, for the director to choose from.

@@ -138,7 +138,12 @@ impl Population {
     }
 
     pub fn is_always_on(&self, peer: PeerNo) -> bool {
-        peer.0 < self.scenario.peers.always_on
+        peer.0 < self.scenario.peers.always_on || Some(peer) == self.backup_peer()
+    }
+
+    /// The one more peer that makes the backups, if the scenario has any.
+    pub fn backup_peer(&self) -> Option<PeerNo> {
+        self.scenario.backup_mbit().map(|_| PeerNo(self.scenario.peers.online + self.scenario.peers.turned_away))
     }
 
     pub fn is_turned_away(&self, peer: PeerNo) -> bool {
@@ -238,6 +243,17 @@ impl Population {
     }
 
     pub fn traits(&self, peer: PeerNo) -> Traits {
+        let drawn = self.drawn_traits(peer);
+        match self.scenario.backup_mbit().filter(|_| Some(peer) == self.backup_peer()) {
+            // A machine of its own, whose line is no more lopsided than a good home's.
+            Some(downlink_mbit) => {
+                Traits { downlink_mbit, uplink_mbit: downlink_mbit / 5.0, nat: Nat::Open, cores: None, ..drawn }
+            }
+            None => drawn,
+        }
+    }
+
+    fn drawn_traits(&self, peer: PeerNo) -> Traits {
         let Scenario { peers, network, .. } = &*self.scenario;
         let (region, ref mut rng) = self.addresses.draw_region(peer);
         let disc = &network.regions[region];

@@ -166,6 +166,7 @@ impl Blows {
             | Order::Began { .. }
             | Order::Degraded(_)
             | Order::Dispersed(_)
+            | Order::BackUp(_)
             | Order::Settle => return,
         };
         _ = if begins { self.troubles.insert(trouble) } else { self.troubles.remove(&trouble) };

@@ -157,6 +157,11 @@ fn a_successor_that_is_founded_without_some_friends_lacks_only_what_its_founder_
 }
 
 #[test]
+fn a_backup_among_faults_has_nothing_twice_and_all_that_was_saved_if_it_is_whole() {
+    assert_all_pass(Twist::Backups, 0, 30);
+}
+
+#[test]
 fn every_scenario_that_once_failed_passes() {
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed")).unwrap();
     let failures = Mutex::new(Vec::new());

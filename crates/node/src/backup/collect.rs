@@ -87,7 +87,9 @@ pub async fn collect(
         // Among strangers somebody is always new.
         online.retain(|it| !tried.contains(&it.id) && tried.len() < peer::SMALL_WORLD);
     }
-    all.take_what_may_fit().await?;
+    if all.wants_copies() {
+        all.take_what_may_fit().await?;
+    }
     for apart in client.status().await?.friends.iter().filter(|it| it.cannot_talk) {
         asked += usize::from(all.shortfalls.insert(apart.friend.peer, Shortfall::OtherRelease).is_none());
     }
@@ -129,9 +131,14 @@ impl Collection<'_> {
         self.sources.iter().flat_map(|it| &it.snapshots).chain(&self.snapshots)
     }
 
+    /// A successor that rests on one backup takes only its friends' records.
+    fn wants_copies(&self) -> bool {
+        self.sources.iter().all(|it| it.dated.is_none())
+    }
+
     /// The listing's newest copy of each cell, where that is newer than any at hand.
     fn news_in(&self, listing: &Index) -> BTreeMap<CellId, Age> {
-        newer_than(self.at_hand(), listing).into_iter().collect()
+        newer_than(self.at_hand(), listing).into_iter().filter(|_| self.wants_copies()).collect()
     }
 
     async fn take_the_newest(&mut self, friends: &[Contact]) -> Result<()> {
@@ -186,7 +193,7 @@ impl Collection<'_> {
         let taking = async {
             self.take_copies(&friend, listing, wanted).await?;
             self.take_records(&friend, listing).await?;
-            self.take_chunks(&friend).await
+            if self.wants_copies() { self.take_chunks(&friend).await } else { Ok(()) }
         };
         if let Err(error) = taking.await {
             self.shortfalls.insert(contact.id, error.downcast()?);

@@ -26,7 +26,7 @@ use crate::mail::{self, Mail};
 /// Between rounds, and so about the most by which a copy is behind.
 const ROUND: Duration = Duration::from_secs(10);
 /// A world that has had more avatars than this is not small, however few are online.
-const MAX_AVATARS: usize = 200;
+pub(super) const MAX_AVATARS: usize = 200;
 /// Chunks are fetched no faster than this, which is a fifth of a slow uplink.
 const BYTES_A_SECOND: u32 = 25_000;
 /// If friends take longer, the next round begins with another.

@@ -2,14 +2,17 @@
 //!
 //! [`peer::backup`] says which copies fit together. This gets them from a running peer, and moves the bytes.
 
+pub mod archive;
 pub mod collect;
+pub mod command;
 pub mod copies;
 mod cut;
 mod friend;
-mod line;
 pub mod offer;
+mod progress;
 pub mod refound;
-pub mod save;
+pub mod restoring;
+mod save;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

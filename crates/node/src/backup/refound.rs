@@ -7,10 +7,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use game::Game;
 use peer::Key;
-use peer::backup::{InboxCopy, Losses, NewWorld, Snapshot, Survey};
+use peer::backup::{InboxCopy, Losses, MAX_COPIED_CELLS, NewWorld, Restoration, Snapshot, Survey, Terms};
 use peer::succession::{Inheritance, age_of, clocks_of, order_in};
-use store::{Chunks, Damage, Marks, Profile, Seed, Source};
-use wire::{Admission, Bytes, Contact, Hash, Identity, PeerId, ProviderTable, Secrets, World};
+use store::{Archive, Chunks, Damage, Dated, Marks, Profile, Restoring, Seed, Source};
+use wire::{Admission, Bytes, Contact, Hash, Identity, Order, PeerId, ProviderTable, Secrets, World};
 
 use super::collect::Collected;
 use super::some_of;
@@ -22,6 +22,7 @@ const NEWCOMER: &str = "This folder's key has no avatar in these copies, so you 
     key. If you have played, your avatar waits here for the key that you had then.";
 const SINCE: &str = "Whatever was played after that. A later copy of this folder has run, and only that or an absent \
     friend can show how much it was.";
+const AFTER_THE_BACKUP: &str = "Whatever was played after the backup began. No other copy of any cell was used.";
 const NO_INBOX: &str = "Reports in the moderators' inbox may be gone. Only `refound` keeps them, as far as the folder of one \
     who hosts them has them: no backup does, and friends send them only to the founder and the moderators.";
 const FOLLOW: &str = "They are told when their peers next meet this one, and each may follow with their own avatar. Old \
@@ -37,6 +38,9 @@ const LOSSES: [&str; 7] = ["Missing", "Set back", "Outdated", "Forked", "Doubled
 /// A cut that lies further back than both of these is a greater loss than a founder expects.
 const LONG_SET_BACK: (Duration, u64) = (Duration::from_secs(3600), 1000);
 
+/// A world with more cells than this, whose friends keep no copies, is founded on its backup alone.
+const MAX_MERGED_CELLS: usize = 2000;
+
 /// What a founder agrees to do without.
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Leeway {
@@ -50,6 +54,11 @@ pub struct Leeway {
     /// Take each cell's newest copy though they do not fit together, and empty the cells that are behind
     #[arg(long)]
     pub newest: bool,
+    // Gains a founding that reads no chunk. Off, since all that friends have played after the backup is then lost, and a
+    // large world is founded so anyway. Give it if nobody has more than the backup. See journal/backups-of-any-size.md.
+    /// Take a folder's dated backup as it is, and make each cell of it only when that is needed, as for a large world
+    #[arg(long, conflicts_with = "newest")]
+    pub backup_only: bool,
 }
 
 /// Who belongs to the new world.
@@ -82,18 +91,67 @@ pub struct Refounding {
     is_rehearsal: bool,
 }
 
-/// Reads and checks everything.
-pub fn read_sources(game: &'static dyn Game, paths: &[PathBuf]) -> Result<Vec<Source>> {
+/// Whether it is too large to be compared with other copies, which would hardly move its cut on.
+fn stands_alone(Dated { manifest, .. }: &Dated) -> bool {
+    let most =
+        if manifest.collection.avatars() > super::copies::MAX_AVATARS { MAX_MERGED_CELLS } else { MAX_COPIED_CELLS };
+    manifest.collection.tips().len() > most
+}
+
+/// Reads and checks everything, but the chunks of folders. A source is left [`dated`](Source::dated) if it is to stand alone.
+pub fn read_sources(game: &'static dyn Game, paths: &[PathBuf], leeway: Leeway) -> Result<Vec<Source>> {
     let mut sources = Vec::<Source>::new();
     for path in paths {
-        let source = Source::salvage(path, game)?;
+        let mut source = Source::salvage(path, game)?;
+        if !leeway.backup_only && !source.dated.as_ref().is_some_and(stands_alone) {
+            source.load_images().with_context(|| format!("{} is damaged", path.display()))?;
+        }
         let (path, first) = (path.display(), paths[0].display());
         let is_alike = sources.first().is_none_or(|first| first.world == source.world);
         ensure!(is_alike, "{path} is of another world than {first}, and worlds never mix. Nothing was changed");
         Survey::of(game, source.world, &source.snapshots).with_context(|| format!("{path} is damaged"))?;
         sources.push(source);
     }
+    let has_one = sources.iter().any(|it| it.dated.is_some());
+    ensure!(has_one || !leeway.backup_only, "--backup-only needs a folder of dated backups. Nothing was changed");
     Ok(sources)
+}
+
+/// The latest backup that stands alone.
+fn foundation(sources: &[Source]) -> Option<&Dated> {
+    sources.iter().filter_map(|it| it.dated.as_ref()).max_by_key(|it| it.manifest.date)
+}
+
+fn check_rules(game: &dyn Game, order: Option<&Order>) -> Result<()> {
+    if let Some(Err(cause)) = order.map(|order| game.opens(order.rules())) {
+        bail!("that world's last order needs another release: {cause}. Nothing was changed");
+    }
+    Ok(())
+}
+
+/// `order` is the latest that the sources' records have.
+fn new_world(game: &'static dyn Game, sources: &[Source], order: Option<Order>, leeway: Leeway) -> Result<NewWorld> {
+    let old = sources[0].world;
+    if let Some(dated) = foundation(sources) {
+        let restoration = Restoration::of(game, old, &dated.manifest.collection, dated);
+        let order = restoration.order(order);
+        check_rules(game, order.as_ref())?;
+        return Ok(restoration.found(old.succeeded_by(random()), order)?);
+    }
+    let snapshots: Vec<_> = sources.iter().flat_map(|source| &source.snapshots).collect();
+    ensure!(!snapshots.is_empty(), "these hold no copy of any cell. Add the backups or folders of other friends");
+    let mut at_hand = BTreeSet::new();
+    for chunk in BTreeSet::from_iter(snapshots.iter().flat_map(|snapshot| snapshot.chunks())) {
+        at_hand.extend(find(sources, chunk.hash)?.map(|_| chunk.hash));
+    }
+    let survey_of = if leeway.newest { Survey::of } else { Survey::of_fitting };
+    let survey = survey_of(game, old, snapshots)?.with_order(order);
+    check_rules(game, survey.order())?;
+    let mut new = survey.refound(old.succeeded_by(random()), |hash| at_hand.contains(&hash));
+    for source in sources {
+        new.compare_with(&source.witnessed);
+    }
+    Ok(new)
 }
 
 /// Durably gives a folder its first log, which proves itself current.
@@ -119,23 +177,11 @@ impl Refounding {
     /// Writes nothing.
     pub fn of(game: &'static dyn Game, sources: Vec<Source>, members: Members, leeway: Leeway) -> Result<Self> {
         let snapshots: Vec<_> = sources.iter().flat_map(|source| &source.snapshots).collect();
-        ensure!(!snapshots.is_empty(), "these hold no copy of any cell. Add the backups or folders of other friends");
-        let mut at_hand = BTreeSet::new();
-        for chunk in BTreeSet::from_iter(snapshots.iter().flat_map(|snapshot| snapshot.chunks())) {
-            at_hand.extend(find(&sources, chunk.hash)?.map(|_| chunk.hash));
-        }
         let (old, date) = (sources[0].world, UNIX_EPOCH.elapsed().unwrap_or_default());
         let records = Vec::from_iter(sources.iter().flat_map(|it| it.own_records.clone()));
-        let survey_of = if leeway.newest { Survey::of } else { Survey::of_fitting };
-        let survey = survey_of(game, old, snapshots.iter().copied())?.with_order(order_in(&old, &records));
-        if let Some(Err(cause)) = survey.order().map(|order| game.opens(order.rules())) {
-            bail!("that world's last order needs another release: {cause}. Nothing was changed");
-        }
-        let mut new = survey.refound(old.succeeded_by(random()), |hash| at_hand.contains(&hash));
-        for source in &sources {
-            new.compare_with(&source.witnessed);
-        }
-        let (age, clocks) = (age_of(&new, &records, date), clocks_of(&new, &records, date));
+        let mut new = new_world(game, &sources, order_in(&old, &records), leeway)?;
+        let age = foundation(&sources).map(|it| date.saturating_sub(it.manifest.date));
+        let (age, clocks) = (age.or_else(|| age_of(&new, &records, date)), clocks_of(&new, &records, date));
         let mut has_inbox = false;
         let (inherited, providers) = match members {
             Members::Kept(founder, name, inheritance, mut inboxes) => {
@@ -178,7 +224,9 @@ impl Refounding {
         } else if *set_back_by > LONG_SET_BACK.0 && losses.set_back_cells.values().sum::<u64>() > LONG_SET_BACK.1 {
             "the last copies that fit together are much older than the newest. --newest would keep those, and empty the \
              cells that are behind."
-        } else if *is_partial && named.iter().any(|it| it.is_file()) {
+        } else if self.sources.iter().any(|it| it.is_partial) {
+            "that backup was not whole when it was made."
+        } else if *is_partial && named.iter().any(|it| it.is_file() || Archive::is_at(it)) {
             "these copies are not a whole world."
         } else {
             return None;
@@ -244,14 +292,26 @@ impl Refounding {
         let (mut records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&random::<32>()));
         let (store, unwritable) = (Chunks::of(folder), || unwritable(folder));
         store.create_dir().with_context(unwritable)?;
+        let mut damaged = 0;
         for chunk in chunks {
             if self.shares_chunks && self.sources[0].share_chunk(chunk.hash, &store) {
                 continue;
             }
             let contents =
                 self.new.chunk(chunk.hash).map_or_else(|| find(&self.sources, chunk.hash), |it| Ok(Some(it)))?;
+            // Then no chunk has been read before. The peer's `status` tells of this one.
+            if contents.is_none() && foundation(&self.sources).is_some() {
+                damaged += 1;
+                continue;
+            }
             let contents = contents.context("a copy has changed while it was read. Stop its peer, and try again")?;
             store.seed(chunk.hash, &contents).with_context(unwritable)?;
+        }
+        let rests_on = foundation(&self.sources);
+        if let Some(dated) = rests_on {
+            let terms = Terms { world: profile.world, order: order.clone(), keeps_guests: self.has_members() };
+            Restoring { path: dated.path.clone(), hash: dated.hash, terms }.write(folder)?;
+            records.push(peer::genesis::dormant_record(&self.new));
         }
         os::sync_tree(folder).with_context(unwritable)?;
         let only_the_order = || order.iter().map(peer::genesis::order_record).collect();
@@ -264,6 +324,15 @@ impl Refounding {
         let size = self.age.map_or(size.clone(), |age| format!("{size}, last played {}", ago(age.as_secs())));
         sheet.section("Founded", [format!("world {:.8} from the copies of world {old:.8}", new.world.id()), size]);
         describe(&new.losses, new.set_back_by, &mut sheet);
+        if damaged > 0 {
+            sheet.section("Missing", wrap(&format!("{damaged} chunks of its first cells are damaged in the backup.")));
+        }
+        if let Some(dated) = rests_on {
+            let words = "as they are needed, and as friends follow. Keep it there, and this peer running, until `status` no \
+                         longer names it.";
+            let count = new.dormant_cells();
+            sheet.section("Backup", wrap(&format!("{count} cells will be born from {} {words}", dated.path.display())));
+        }
         let lacks = self.collected.as_ref().and_then(Collected::lacks);
         sheet.section("PARTIAL", lacks.iter().flat_map(|it| wrap(it)));
         let damage = self.sources.iter().flat_map(|source| &source.damage);
@@ -273,6 +342,7 @@ impl Refounding {
             && new.losses == Losses::default()
             && lacks.is_none();
         let lost = self.is_outdated.then_some(SINCE).or(is_whole.then_some("nothing that the copies show"));
+        let lost = rests_on.map(|_| AFTER_THE_BACKUP).or(lost);
         sheet.section("Lost", lost.into_iter().chain((!self.has_inbox).then_some(NO_INBOX)).flat_map(wrap));
         let words = "The old world had accepted a loss. If only some cells went back, an item that was used up may be \
                      there again, beside what was made of it. The copies cannot show that.";
@@ -293,7 +363,8 @@ impl Refounding {
             None => INVITE.into(),
         };
         sheet.section("Friends", wrap(&friends));
-        let copies = self.collected.as_ref().map(|it| describe_copies(it, self.is_outdated));
+        let copies =
+            self.collected.as_ref().filter(|_| rests_on.is_none()).map(|it| describe_copies(it, self.is_outdated));
         sheet.section("Copies", copies.iter().flat_map(|it| wrap(it)));
         Ok(sheet.0)
     }

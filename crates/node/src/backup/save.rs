@@ -7,18 +7,18 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, stream};
+use futures_util::TryStreamExt;
 use game::Game;
 use peer::Key;
 use peer::backup::{Losses, NewWorld, Snapshot, Survey, UnreadableCell, going_back};
-use peer::cuts::{Collector, Gaps};
+use peer::cuts::{Collector, Gaps, MemoryShelf, Scope};
 use peer::succession::{Collect, Standings, clocks_record, merge_backed_up};
 use store::{Draft, Folder, Source};
 use wire::{Bytes, CellId, Rng};
 
 use super::collect::ask_own;
-use super::line::Line;
-use super::{ASKED_AT_ONCE, newest, some_of};
+use super::progress::Meter;
+use super::{newest, some_of};
 use crate::Client;
 use crate::words::output::print;
 use crate::words::reader::Reader;
@@ -78,19 +78,20 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     };
     let is_stopped = client.is_none() && !Folder::is_in_use(dir);
 
-    let mut gaps = Gaps::default();
+    let (mut gaps, mut meter, mut progress) = (Gaps::default(), Meter::start(), Default::default());
     if let Some(client) = &client {
-        let (rng, fetched) = (Rng::with_seed(u64::from_le_bytes(crate::random())), earlier.as_ref());
-        let mut collector =
-            Collector::new(game, world, rng, snapshots.clone(), fetched.map_or(&[], |it| &it.snapshots));
+        let rng = Rng::with_seed(u64::from_le_bytes(crate::random()));
+        let mut collector = Collector::new(game, world, Scope::Images, rng, snapshots.clone());
         collector.pass_over(waiting_cells(client).await?);
-        let collection = super::cut::collect(client, collector).await?;
-        gaps = collection.gaps(game, world)?;
+        let mut shelf = MemoryShelf::with(earlier.as_ref().map_or(&[], |it| &it.snapshots));
+        let collection;
+        (collection, progress) = super::cut::collect(client, collector, &mut shelf, |it| meter.show(it)).await?;
+        gaps = collection.gaps.clone();
         let date = UNIX_EPOCH.elapsed().unwrap_or_default();
-        folder.own_records.push(clocks_record(date, collection.ticks));
+        folder.own_records.push(clocks_record(date, collection.ticks()));
         // An avatar that is missing from the newest copies may be in an older one.
-        snapshots.retain(|it| !gaps.lacking.is_empty() && collection.images.contains_key(&it.cell));
-        snapshots.extend(collection.images.into_values().chain(collection.copies));
+        snapshots.retain(|it| !gaps.lacking.is_empty() && collection.has_image_of(it.cell));
+        snapshots.extend(collection.snapshots(&shelf).collect::<Result<Vec<_>, _>>()?);
     }
     let silent = &gaps.lacking | &gaps.frozen;
     // By now it has met the cells' hosts.
@@ -139,22 +140,23 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         let kept = sources.into_iter().flatten().find_map(|source| source.chunk(chunk.hash).transpose()).transpose()?;
         match kept.or_else(|| uncut.chunk(chunk.hash)).or_else(|| before.as_ref()?.chunk(chunk.hash)) {
             Some(contents) => draft.add(chunk, &contents).map(|()| _ = saved.insert(chunk.hash))?,
-            None => {
-                elsewhere.extend(client.iter().filter(|_| !gaps.lacking.contains(&cell)).map(|it| (it, chunk, cell)))
+            None => elsewhere.extend((!gaps.lacking.contains(&cell)).then_some((cell, chunk))),
+        }
+    }
+    if let Some(client) = &client {
+        let answers = Default::default();
+        let mut reads = std::pin::pin!(super::cut::fetch(client, elsewhere, &answers));
+        while let Some((chunk, contents)) = reads.try_next().await? {
+            if let Some(contents) = contents {
+                draft.add(chunk, &contents)?;
+                saved.insert(chunk.hash);
+                progress.bytes += u64::from(chunk.len);
+                progress.fetched += u64::from(chunk.len);
+                meter.show(progress);
             }
         }
     }
-    let line = &Line::new();
-    let reads = stream::iter(elsewhere).map(|(client, chunk, cell)| async move {
-        (chunk, line.fetch(chunk.len as usize, || client.read(cell, chunk.hash)).await)
-    });
-    let mut reads = reads.buffer_unordered(ASKED_AT_ONCE);
-    while let Some((chunk, contents)) = reads.next().await {
-        if let Some(contents) = contents {
-            draft.add(chunk, &contents)?;
-            saved.insert(chunk.hash);
-        }
-    }
+    drop(meter);
 
     // What a world made of it would be.
     let trial =
@@ -180,10 +182,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
     sheet.section("Saved", [format!("world {:.8} in {}", world.id(), file.display()), size]);
-    let show = Reader::of(dir).run("key export --anyway", "press “Show my secret key”");
-    let words =
-        format!("It is not in the backup, and nothing else opens your avatar. To keep a copy of it too, {show}.");
-    sheet.section("Your key", wrap(&words));
+    remind_of_the_key(dir, &mut sheet);
     if is_stopped {
         sheet.section("Note", wrap("The peer is not running, so this is the world as it last saw it."));
     } else if client.is_none() {
@@ -191,21 +190,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
                      last saw. If it is starting or stopping, try again. If it runs in a container, make the backup there.";
         sheet.section("PARTIAL", wrap(words));
     }
-    if !gaps.frozen.is_empty() {
-        let words = "are frozen, so the backup has the best copies that their hosts could give. No other cell shows \
-                     anything that those lack.";
-        sheet.section("Note", wrap(&format!("Cells {} {words}", some_of(gaps.frozen.iter()))));
-    }
-    if !gaps.lacking.is_empty() {
-        let words = "did not answer, so the backup has only the best copies of them that could be had. Try again when \
-                     more friends are online.";
-        sheet.section("PARTIAL", wrap(&format!("Cells {} {words}", some_of(gaps.lacking.iter()))));
-    }
-    if client.is_some() && standings.is_none() {
-        let words = "The peer could not make sure that it has the latest order, bans and expulsions. Try again when more \
-                     friends are online. If it is of an earlier release, restart it with this one.";
-        sheet.section("PARTIAL", wrap(words));
-    }
+    describe_gaps(&gaps, client.is_none() || standings.is_some(), &mut sheet);
     super::refound::describe(&trial.losses, trial.set_back_by, &mut sheet);
     if damage_matters {
         sheet.0 += &damage.0;
@@ -216,6 +201,31 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         && gaps.lacking.is_empty()
         && Losses { doubled_avatars: BTreeSet::new(), doubled_items: 0, ..trial.losses } == Losses::default();
     Ok(if is_whole || is_stopped { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+pub(super) fn remind_of_the_key(dir: &Path, sheet: &mut Sheet) {
+    let show = Reader::of(dir).run("key export --anyway", "press “Show my secret key”");
+    let words =
+        format!("It is not in the backup, and nothing else opens your avatar. To keep a copy of it too, {show}.");
+    sheet.section("Your key", wrap(&words));
+}
+
+pub(super) fn describe_gaps(gaps: &Gaps, has_standings: bool, sheet: &mut Sheet) {
+    if !gaps.frozen.is_empty() {
+        let words = "are frozen, so the backup has the best copies that their hosts could give. No other cell shows \
+                     anything that those lack.";
+        sheet.section("Note", wrap(&format!("Cells {} {words}", some_of(gaps.frozen.iter()))));
+    }
+    if !gaps.lacking.is_empty() {
+        let words = "did not answer, so the backup has only the best copies of them that could be had. Try again when \
+                     more friends are online.";
+        sheet.section("PARTIAL", wrap(&format!("Cells {} {words}", some_of(gaps.lacking.iter()))));
+    }
+    if !has_standings {
+        let words = "The peer could not make sure that it has the latest order, bans and expulsions. Try again when more \
+                     friends are online. If it is of an earlier release, restart it with this one.";
+        sheet.section("PARTIAL", wrap(words));
+    }
 }
 
 /// `change` gives `None` for one that it cannot read.
@@ -246,7 +256,7 @@ fn world_of(game: &'static dyn Game, backup: &Source) -> Result<NewWorld> {
 }
 
 /// The records of the order, the bans and the expulsions, once the peer has all that those in reach have.
-async fn latest_standings(client: &Client) -> Option<Vec<(Key, Bytes)>> {
+pub(super) async fn latest_standings(client: &Client) -> Option<Vec<(Key, Bytes)>> {
     let question = Collect::Standings(u64::from_le_bytes(crate::random()));
     let answer = async {
         loop {
@@ -261,7 +271,7 @@ async fn latest_standings(client: &Client) -> Option<Vec<(Key, Bytes)>> {
 }
 
 /// To ask these would only be to wait for each question to time out.
-async fn waiting_cells(client: &Client) -> Result<BTreeSet<CellId>> {
+pub(super) async fn waiting_cells(client: &Client) -> Result<BTreeSet<CellId>> {
     let look = async || {
         let status = client.status().await?;
         let frozen = status.hosted.iter().filter(|hosted| hosted.lacks_majority()).map(|hosted| hosted.cell);

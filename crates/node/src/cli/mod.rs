@@ -18,8 +18,8 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 pub use self::plain::{Plain, exit_status};
 use self::reader::Reader;
+use crate::backup::command::Backup;
 use crate::backup::refound::{Leeway, Members, Refounding, read_sources};
-use crate::backup::save::save;
 use crate::host::Hosting;
 use crate::host::Start;
 use crate::options::Options;
@@ -173,9 +173,9 @@ enum Command<P: Play> {
         #[arg(long)]
         json: bool,
     },
-    /// Save the world in one file: every cell that answers while this peer runs, and otherwise what this folder has.
-    /// The moderators' inbox is left out. `new --from` makes a new world of it
-    Backup { file: PathBuf },
+    /// Save the world: every cell that answers while this peer runs, and otherwise what this folder has. The moderators'
+    /// inbox is left out. `refound --from` makes a successor of it
+    Backup(Backup),
     /// Take your key, and with it your avatar, to another machine
     #[command(subcommand)]
     Key(key::Command),
@@ -252,7 +252,7 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
                 Start::New { cells, admission, sandbox, thaws, providers }
             } else {
                 let members = Members::New { local, sandbox, thaws, providers };
-                let refounding = Refounding::of(app.game, read_sources(app.game, &from)?, members, leeway)?;
+                let refounding = Refounding::of(app.game, read_sources(app.game, &from, leeway)?, members, leeway)?;
                 if let Some(objection) = refounding.objection(&from, leeway) {
                     anyhow::bail!("{objection} To do without, give `new --from` the option --partial, in a terminal");
                 }
@@ -287,7 +287,7 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         Command::Play(command) => return command.run(&dir).await,
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game).await),
         Command::Vouch { wants_rollback } => print(&vouch::vouch(&dir, wants_rollback).await?),
-        Command::Backup { file } => return waiting::blame_age(&dir, save(app.game, &dir, &file).await).await,
+        Command::Backup(backup) => return waiting::blame_age(&dir, backup.run(app.game, &dir).await).await,
         Command::Key(command) => {
             print(&command.run(&dir, app.game).await?);
             // Its owner may now give up the only other copy.

@@ -47,6 +47,8 @@ pub struct EventLoop {
     new_invite: Option<NewInvite>,
     /// Takes friends' questions about the folder.
     offer: Option<SyncSender<Collector>>,
+    /// Takes the cells that are to be made from a backup.
+    restoring: Option<SyncSender<wire::CellId>>,
     clients: Map<ClientId, Outbox>,
     awaited: Vec<(Condition, oneshot::Sender<()>)>,
     glance_at: Time,
@@ -72,6 +74,7 @@ impl EventLoop {
             log,
             new_invite,
             offer: None,
+            restoring: None,
             clients: Map::default(),
             awaited: Vec::new(),
             glance_at: Time(0),
@@ -84,8 +87,8 @@ impl EventLoop {
         }
     }
 
-    pub fn offering(self, offer: SyncSender<Collector>) -> Self {
-        Self { offer: Some(offer), ..self }
+    pub fn offering(self, offer: SyncSender<Collector>, restoring: SyncSender<wire::CellId>) -> Self {
+        Self { offer: Some(offer), restoring: Some(restoring), ..self }
     }
 
     /// Says when the next turn is due, unless the peer has left.
@@ -156,6 +159,7 @@ impl EventLoop {
                 Effect::ReadChunk(hash) => self.disk.read_chunk(hash),
                 Effect::EraseChunk(hash) => self.disk.erase_chunk(hash),
                 Effect::ReadPart(question) => _ = self.offer.as_ref().map(|offer| offer.try_send(*question).is_ok()),
+                Effect::Restore(cell) => _ = self.restoring.as_ref().map(|it| it.try_send(cell).is_ok()),
                 Effect::Reply(client, reply) => {
                     self.clients.get(&client).inspect(|outbox| outbox.push(reply));
                     has_replies = true;

@@ -168,7 +168,7 @@ async fn ask(State(launcher): Shared, Path(number): Path<Number>, Json(question)
     let words: &[&str] = match question {
         Question::Invite => &["invite"],
         Question::Doctor => &["doctor"],
-        Question::Backup => &["backup", &backup],
+        Question::Backup => &["backup", "--one-file", &backup],
         Question::KeyForSuccessor => &["key", "export", "--anyway"],
         Question::Vouch => &["vouch"],
     };

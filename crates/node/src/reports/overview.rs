@@ -31,6 +31,9 @@ pub fn describe(overview: &Overview) -> String {
         (!overview.counts_offline_cells)
             .then(|| "More may be frozen: not all with no voter online could be counted.".to_owned()),
     );
+    let on_backup =
+        format!("{} more cells have yet to be born from the backup that the founder keeps.", overview.on_backup);
+    sheet.section("Backup", wrap(&on_backup).into_iter().filter(|_| overview.on_backup > 0));
     sheet.section("Frozen", cells(frozen));
     sheet.section("Endangered", cells(endangered));
     sheet.section("Releases", releases(&overview.releases));

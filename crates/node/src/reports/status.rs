@@ -23,6 +23,10 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
     sheet.section("Waiting", super::waiting::sentences(status, silence, reader).iter().flat_map(|it| wrap(it)));
     sheet.section("Updates", super::updates::sentences(status).iter().flat_map(|it| wrap(it)));
+    if status.on_backup > 0 {
+        let words = "cells rest on this peer and the backup that it has founded the world on. Keep both, until others host them.";
+        sheet.section("Backup", wrap(&format!("{} {words}", status.on_backup)));
+    }
     for successor in &status.successors {
         sheet.section("Successor", wrap(&super::successors::with_advice(successor, reader)));
     }

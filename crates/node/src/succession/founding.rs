@@ -215,7 +215,7 @@ impl Founding<'_> {
         let own = Some(if self.holds_the_world { self.dir.to_owned() } else { self.dir.join(VISITORS_DIR) });
         let own = own.filter(|dir| dir.join(store::PROFILE_FILE).exists());
         let paths = Vec::from_iter(own.iter().chain(self.from).cloned().chain(collected));
-        let sources = read_sources(self.game, &paths)?;
+        let sources = read_sources(self.game, &paths, self.consent.leeway)?;
         let (world, (own, others)) = (sources[0].world, sources.split_at(own.iter().len()));
         let inheritance = Inheritance::of(
             world,

@@ -18,7 +18,8 @@ use crate::words::text::{Sheet, wrap};
 pub async fn rehearse(app: App, dir: &Path, from: &[PathBuf], leave_with_input: bool) -> Result<()> {
     let members = Members::New { local: true, sandbox: false, thaws: false, providers: None };
     let refounding =
-        Refounding::of(app.game, read_sources(app.game, from)?, members, Leeway::default())?.for_a_rehearsal();
+        Refounding::of(app.game, read_sources(app.game, from, Leeway::default())?, members, Leeway::default())?
+            .for_a_rehearsal();
     let scratch = tempfile::Builder::new().prefix("driftmoor-rehearsal-").tempdir();
     let scratch = scratch.context("cannot make a folder for the rehearsal. Name a place for it with TMPDIR")?;
     let (folder, guard) = (scratch.path().join("world"), Some(scratch.path().join("guard")));

@@ -42,7 +42,7 @@ async fn refound(old: &World, sources: &[&str]) -> World {
     new
 }
 
-async fn sail(client: &Client, cell: u32) {
+pub async fn sail(client: &Client, cell: u32) {
     save(client, Action::Sail { cell: CellId(cell) }).await;
     within("the voyage", client.until(|scene| scene.cell == CellId(cell))).await;
 }

@@ -3,6 +3,7 @@
 mod acts;
 mod advice;
 mod always_on;
+mod archives;
 mod backups;
 mod belongings;
 mod client_api;

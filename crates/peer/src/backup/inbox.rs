@@ -3,10 +3,9 @@
 use game::Game;
 use group::Era;
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, Planted, World, decode, encode};
+use wire::{Bytes, CellId, World, decode, encode};
 
 use super::{NewWorld, Snapshot, Tip};
-use crate::cell::{Applied, State};
 
 /// The inbox as of one entry of its cell. A host gives it only to one of the staff.
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,8 +24,7 @@ impl InboxCopy {
     ) -> Option<Self> {
         let copy =
             snapshots.into_iter().filter(|it| it.cell == cell && it.openings.is_none()).max_by_key(|it| it.age())?;
-        let (entries, out) = (copy.entries.iter(), &mut Applied::default());
-        let state = State::replay(rules, world, Planted::default(), &copy.checkpoint, entries, out)?;
+        let state = copy.state(rules, world)?;
         Some(Self { tip: copy.tip(), contents: encode(&state.inbox) })
     }
 }

@@ -23,10 +23,11 @@
 //! A log's last entries may have been committed, and their players told so, without its knowing. So they count, unless the
 //! cell is outdated. If they never were committed, they are a future that nothing else contradicts.
 
+mod census;
+mod collection;
 mod cut;
 mod digest;
 mod erased;
-mod image;
 mod inbox;
 mod patch;
 mod refound;
@@ -44,16 +45,19 @@ use group::{Checkpoint, Entry, Era, Group, LogHash, LogSnapshot};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
 
+pub(crate) use self::census::Census;
+pub(crate) use self::collection::ImageRecord;
+pub use self::collection::{Collection, Gaps, MemoryShelf, Pieces, Shelf};
 pub use self::cut::{going_back, still_needed};
 pub(crate) use self::digest::Digest;
 pub use self::digest::{Digests, Stretch};
 pub use self::inbox::InboxCopy;
 pub use self::patch::{Outline, Patch};
-pub use self::refound::{Losses, NewWorld};
+pub use self::refound::{Losses, NewWorld, Restoration, Terms};
 pub use self::salvage::Salvage;
 pub use self::survey::{Survey, UnreadableCell};
 use crate::Key;
-use crate::cell::{redact_checkpoint, redact_entry};
+use crate::cell::{Applied, State, redact_checkpoint, redact_entry};
 use crate::io::PEER_SHELF;
 
 /// A world with more cells than this is not small, and its friends keep no copies of it.
@@ -127,6 +131,13 @@ impl Snapshot {
     /// The chunks that must be kept with it. Its entries hold those that were stored later.
     pub fn chunks(&self) -> Vec<ChunkRef> {
         self.checkpoint.chunks.to_vec()
+    }
+
+    /// After all its entries. `None` if it cannot be read, or is of another cell.
+    pub(crate) fn state(&self, rules: &'static dyn game::Game, world: &wire::World) -> Option<State> {
+        let (planted, out) = (wire::Planted::default(), &mut Applied::default());
+        State::replay(rules, world, planted, &self.checkpoint, self.entries.iter(), out)
+            .filter(|it| it.id() == self.cell)
     }
 
     /// By Raft's rule for elections, so the newer has every committed entry of the older.

@@ -212,7 +212,7 @@ impl Survey {
     pub fn missing(&self) -> BTreeSet<CellId> {
         let mut born = self.visited();
         born.insert(tree::ROOT);
-        born.extend(self.states().flat_map(|state| state.children.keys().copied().chain([state.id()])));
+        born.extend(self.states().flat_map(|state| state.offspring().chain([state.id()])));
         let lineages = born.into_iter().flat_map(|cell| std::iter::successors(Some(cell), |&it| tree::parent(it)));
         lineages.filter(|cell| self.world.contains(*cell) && !self.cells.contains_key(cell)).collect()
     }
@@ -243,11 +243,7 @@ impl Survey {
 
     /// The latest that is known of where each avatar is.
     pub(super) fn leads(&self) -> BTreeMap<PlayerId, Whereabouts> {
-        let pointers = |state: &'_ State| {
-            let pointers = state.homed.iter().chain(&state.border.trails).map(|(&player, &lead)| (player, lead));
-            pointers.chain(state.bodies()).collect::<Vec<_>>()
-        };
-        latest(self.states().flat_map(pointers))
+        latest(self.states().flat_map(State::leads))
     }
 
     /// The avatars that the newest copies have. A source's copy of one that has been delivered does not count.
@@ -271,6 +267,11 @@ impl Survey {
     /// The time of each cell's last entry.
     pub fn ticks(&self) -> impl Iterator<Item = (CellId, wire::Tick)> {
         self.states().map(|state| (state.id(), state.game.tick()))
+    }
+
+    /// The contents of a chunk that the snapshots' entries store.
+    pub(crate) fn chunk(&self, hash: Hash) -> Option<Bytes> {
+        self.stored.get(&hash).cloned()
     }
 
     /// How many cells are known to have been born.
@@ -304,12 +305,19 @@ impl Survey {
 
 /// For each player, the place with most crossings.
 pub(super) fn latest(places: impl Iterator<Item = (PlayerId, Whereabouts)>) -> BTreeMap<PlayerId, Whereabouts> {
-    let mut latest = BTreeMap::<_, Whereabouts>::new();
+    let mut latest = BTreeMap::new();
+    keep_latest(&mut latest, places);
+    latest
+}
+
+pub(super) fn keep_latest(
+    latest: &mut BTreeMap<PlayerId, Whereabouts>,
+    places: impl Iterator<Item = (PlayerId, Whereabouts)>,
+) {
     for (player, place) in places {
         let known = latest.entry(player).or_insert(place);
         if place.crossings > known.crossings {
             *known = place;
         }
     }
-    latest
 }

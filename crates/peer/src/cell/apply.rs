@@ -150,7 +150,10 @@ impl State {
             Command::Date(player, era) => self.date(setting, player, era),
             Command::EndSearch(finding) => self.end_search(setting, *finding),
             Command::CreateChild(child, founders) => {
-                if tree::parent(child) == Some(self.id()) && !self.children.contains_key(&child) {
+                if tree::parent(child) == Some(self.id())
+                    && !self.children.contains_key(&child)
+                    && self.may_be_founded_by(child, &founders)
+                {
                     self.children.insert(child, Child { era: Era::of(setting.epoch), founders });
                     self.name_rules_of(child);
                     setting.out.facts.push(Fact::ChildCreated(child));
@@ -164,6 +167,7 @@ impl State {
             Command::Settle(child) => {
                 self.children.entry(child).and_modify(|child| child.founders.clear());
                 self.additions.births.remove(&child);
+                self.end_dormancy(child);
             }
             Command::Crew(crew) => self.crew = crew,
             Command::Post(from, serial, posting) => self.take_posting(setting, from, serial, &posting),

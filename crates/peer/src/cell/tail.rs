@@ -17,6 +17,7 @@ pub(crate) struct Additions {
     /// The same for each child whose founders have yet to wake, as it was at the birth.
     pub births: std::collections::BTreeMap<wire::CellId, u16>,
     pub cuts: Cuts,
+    pub dormant: Option<super::Dormant>,
     pub threads: super::postings::Threads,
     /// Only the root has any.
     pub rulings: super::rulings::HeldRulings,

@@ -60,6 +60,10 @@ struct Call {
 }
 
 impl Call {
+    fn new(since: Time, spares: Vec<Contact>) -> Self {
+        Self { since, asked: Vec::new(), spares, founders: Vec::new(), closes_at: Time::NEVER }
+    }
+
     fn ask(&mut self, desk: &mut Desk, child: CellId, peers: Vec<Contact>) {
         let account = Box::new(desk.env.net.hint_of(desk.group));
         let prepare = Message::Seat(child, SeatTalk::Prepare { parent: desk.state.id(), account });
@@ -144,7 +148,13 @@ impl Coordinator {
             return introduce(desk, child, founders, &[asker]);
         }
         let under_way = self.births.values().filter(|birth| !matches!(birth.stage, Stage::Waking { .. }));
-        if !self.births.contains_key(&child) && under_way.count() < MAX_BIRTHS {
+        let may_begin = !self.births.contains_key(&child) && under_way.count() < MAX_BIRTHS;
+        if may_begin && let Some(keeper) = desk.state.keeper_of(child) {
+            let (keeper, until) = (net.freshen(keeper), net.now + PATIENCE + net.slowness());
+            let mut call = Call::new(net.now, Vec::new());
+            call.ask(desk, child, vec![if asker.id == keeper.id { asker } else { keeper }]);
+            self.births.insert(child, Birth { stage: Stage::Preparing(call), until, askers: Vec::new() });
+        } else if may_begin {
             let (lookup, leads) = (find_founders(net, self.cell, child), &leads[..leads.len().min(overlay::CLOSEST)]);
             if desk.env.routes.tellers.may_add(net, asker.id, leads.iter()) {
                 net.overlay.suggest(net.now, lookup, leads);
@@ -180,7 +190,7 @@ impl Coordinator {
             }
             _ => best.split_off(best.len().min(GROUP_SIZE)),
         };
-        let mut call = Call { since: net.now, asked: Vec::new(), spares, founders: Vec::new(), closes_at: Time::NEVER };
+        let mut call = Call::new(net.now, spares);
         birth.until = net.now + PATIENCE + net.slowness();
         call.ask(desk, child, best);
         birth.stage = Stage::Preparing(call);
@@ -264,8 +274,8 @@ impl Coordinator {
             desk.env.routes.warm(&mut desk.env.net, child);
         }
         for (_, founder) in &founders {
-            let wake =
-                SeatTalk::Wake { parent: self.cell, era, rules: desk.state.rules_of(child), voters: founders.clone() };
+            let (rules, is_dormant) = (desk.state.rules_of(child), desk.state.keeper_of(child).is_some());
+            let wake = SeatTalk::Wake { parent: self.cell, era, rules, voters: founders.clone(), is_dormant };
             desk.env.net.send(founder, Message::Seat(child, wake));
         }
         self.births.get(&child).inspect(|birth| introduce(desk, child, &founders, &birth.askers));

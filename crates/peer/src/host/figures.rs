@@ -64,12 +64,19 @@ impl Replica {
         if self.speaks_for_its_cell(env) {
             attendance.present.insert(self.cell);
         }
-        if let Some(state) = self.state() {
+        let mut note = |state: &State| {
             attendance.born.extend(state.children.keys());
+            let dormant = state.dormant_children().count() as u32;
+            if dormant > 0 && group.role() == Role::Coordinator {
+                attendance.dormant.insert(self.cell, dormant);
+            }
+        };
+        if let Some(state) = self.state() {
+            note(state);
         } else if !tree::children(world, self.cell).is_empty() {
             let (checkpoint, applied) = (group.checkpoint(), &mut Applied::default());
             let state = State::replay(env.game, world, env.planted, checkpoint, group.history(), applied);
-            attendance.born.extend(state.iter().flat_map(|state| state.children.keys()));
+            state.iter().for_each(note);
         }
     }
 

@@ -9,6 +9,7 @@ mod leadership;
 mod membership;
 mod recovery;
 mod replica;
+mod restoring;
 mod storage;
 mod thaw;
 mod turns;
@@ -33,6 +34,8 @@ pub(crate) use self::recovery::sleeping::{SetAside, SleepingRecord};
 pub(crate) use self::recovery::sleeping::{sleeping_seats, superseded_log};
 pub(crate) use self::recovery::verdict::Verdict;
 use self::replica::{Fate, Replica};
+use self::restoring::Restoring;
+pub(crate) use self::restoring::dormant_record;
 use self::storage::limits::Allowance;
 use self::storage::snapshots::PendingSnapshots;
 use self::thaw::deposits::Deposits;
@@ -51,6 +54,7 @@ pub(crate) struct Host {
     replicas: BTreeMap<CellId, Box<Replica>>,
     sleeping: SleepingLogs,
     seats: Seats,
+    restoring: Restoring,
     called_seats: CalledSeats,
     ignored_twins: BTreeSet<PeerId>,
     snapshots: PendingSnapshots,

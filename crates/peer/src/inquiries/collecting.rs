@@ -37,6 +37,8 @@ pub enum Collect {
     Hosts(CellId),
     /// The [`Digests`](crate::backup::Digests) of the cell's voters.
     Digests(CellId, crate::backup::Stretch),
+    /// One of a cell's chunks, for a backup. It may wait long for its turn.
+    Fetch(CellId, wire::ChunkRef),
 }
 
 /// Who rules the world and who is out of it.
@@ -53,7 +55,7 @@ impl Collect {
     pub(super) fn ask(self, net: &mut Net, serial: Tag) {
         match self {
             Self::Friends | Self::Lineage | Self::Uptime | Self::IsOut(_) | Self::Standings(_) => {}
-            Self::Cut(..) | Self::Hosts(_) | Self::Digests(..) => {}
+            Self::Cut(..) | Self::Hosts(_) | Self::Digests(..) | Self::Fetch(..) => {}
             Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
             Self::Clocks(friend) => net.send(&friend, Message::Copies(CopyTalk::Clocks { serial })),
             Self::Log(friend, cell) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell })),

@@ -6,6 +6,7 @@ mod changes;
 mod collecting;
 mod cutting;
 mod digests;
+mod fetching;
 mod posting;
 mod reading;
 
@@ -18,6 +19,8 @@ pub use self::ceilings::Ceilings;
 use self::changes::Changes;
 pub use self::collecting::{Collect, Standings};
 pub(crate) use self::digests::Digesting;
+use self::fetching::Fetching;
+pub use self::fetching::MAX_FETCHES;
 use self::reading::ReadMarks;
 pub(crate) use self::reading::Reading;
 use crate::ClientId;
@@ -47,6 +50,7 @@ pub(crate) struct Inquiries {
     serial: Tag,
     wake: Option<Time>,
     pub changes: Changes,
+    pub fetching: Fetching,
     pub read_marks: ReadMarks,
 }
 
@@ -132,6 +136,7 @@ impl Inquiries {
 
     /// A client that has left is shown no more letters. Those that it has named as shown are still marked.
     pub fn forget(&mut self, client: ClientId) {
+        self.fetching.forget(client);
         self.open.retain(|it| it.client != client || it.subject != Subject::StaleRead(Reading::All));
     }
 
@@ -232,25 +237,31 @@ impl Inquiries {
     }
 
     pub fn on_chunk(&mut self, net: &mut Net, hash: Hash, contents: &Blob) {
-        if self.open.iter().all(|inquiry| inquiry.subject.chunk() != Some(hash)) || contents.name().hash != hash {
-            return;
-        }
+        let is_fetched = self.fetching.wants(hash);
+        let is_wanted = is_fetched || self.open.iter().any(|inquiry| inquiry.subject.chunk() == Some(hash));
+        let Some(name) = is_wanted.then(|| contents.name()).filter(|name| name.hash == hash) else { return };
         let data = match contents {
             Blob::Bytes(bytes) => Data(bytes.clone()),
             Blob::StandIn(_) => Data::default(),
         };
+        if is_fetched {
+            self.fetching.on_chunk(net, name, &data);
+        }
         for Inquiry { client, tag, .. } in self.open.extract_if(.., |inquiry| inquiry.subject.chunk() == Some(hash)) {
             net.reply(client, Reply::Read { tag, data: data.clone() });
         }
     }
 
     pub fn wake(&self) -> Time {
-        self.wake.unwrap_or(Time::NEVER).min(self.read_marks.wake())
+        self.wake.unwrap_or(Time::NEVER).min(self.read_marks.wake()).min(self.fetching.wake)
     }
 
     /// A peer that has been `turned_away` meanwhile gives that as the reason for a silence.
     pub fn tend(&mut self, env: &mut Env, player: &mut Player, turned_away: Option<String>) {
         let now = env.net.now;
+        if now >= self.fetching.wake {
+            self.fetching.tend(env);
+        }
         self.hold_posts(env, player);
         self.read_marks.tend(env, player, &mut self.serial);
         for Inquiry { client, tag, cell, tries, clearance, .. } in self.open.extract_if(.., |it| now >= it.deadline) {

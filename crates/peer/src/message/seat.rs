@@ -15,7 +15,7 @@ pub(crate) enum SeatTalk {
     /// Keep a seat on disk in a cell that `parent` may create.
     Prepare { parent: CellId, account: Box<super::Hint> },
     /// The parent has committed this founding configuration, whose first voter is to coordinate, and the version of its rules.
-    Wake { parent: CellId, era: Era, rules: u16, voters: Vec<(MemberId, Contact)> },
+    Wake { parent: CellId, era: Era, rules: u16, voters: Vec<(MemberId, Contact)>, is_dormant: bool },
 }
 
 /// The answers to [`SeatTalk`], addressed to the cell that asked.

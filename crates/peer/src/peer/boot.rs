@@ -128,6 +128,7 @@ impl Peer {
         };
         let former = record(Record::FormerCells).and_then(|former| decode(former).ok()).unwrap_or_default();
         let mut host = Host::load(&mut env, cells, former, doubt)?;
+        host.load_dormant(record(Record::Dormant));
         host.verdict = record(Record::Verdict).and_then(|verdict| decode(verdict).ok()).unwrap_or_default();
         for clocks in [Record::Clocks, Record::NewClocks] {
             let clocks: Clocks = record(clocks).and_then(|clocks| decode(clocks).ok()).unwrap_or_default();

@@ -257,6 +257,7 @@ impl Peer {
                 .collect(),
             homestead: self.player.private().and_then(|private| self.env.game.homestead(private)),
             friends: self.friends.releases(net),
+            on_backup: self.host.cells_on_backup() as u32,
             knows_homestead: self.player.private().is_some(),
             home_is_full: !net
                 .world

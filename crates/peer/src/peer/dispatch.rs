@@ -311,6 +311,9 @@ impl Peer {
             Message::Chunk(hash, talk) => {
                 matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));
                 matches!(talk, ChunkTalk::Lack).then(|| self.inquiries.on_lack(&mut env.net, from.id, hash));
+                if matches!(talk, ChunkTalk::Lack | ChunkTalk::Busy) {
+                    self.inquiries.fetching.on_refusal(env.net.now, from.id, hash, matches!(talk, ChunkTalk::Busy));
+                }
                 match talk {
                     ChunkTalk::Want { ahead } => {
                         let class = host.class_of_copy(&env.net, hash, ahead);

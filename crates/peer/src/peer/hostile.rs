@@ -424,9 +424,10 @@ impl Peer {
             }
             Lie::Invite => invite(Vec::new(), vec![me]),
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell, account: Box::default() }),
-            Lie::Wake(child, voters) => {
-                Message::Seat(child, SeatTalk::Wake { parent: cell, era: Default::default(), rules: 0, voters })
-            }
+            Lie::Wake(child, voters) => Message::Seat(
+                child,
+                SeatTalk::Wake { parent: cell, era: Default::default(), rules: 0, voters, is_dormant: false },
+            ),
             Lie::Frozen(custodian) => {
                 Message::Request(custodian, CellRequest::Thaw(cell, ThawTalk::Begin(hint(vec![me]))))
             }

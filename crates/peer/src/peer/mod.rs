@@ -187,6 +187,7 @@ impl Peer {
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
+            Input::CellRestored(restored) => self.host.on_restored(&mut self.env, restored),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
             Input::ClientCame(client) => self.greet(client),
             Input::Request(client, request) => self.on_request(client, request),
@@ -275,6 +276,7 @@ impl Peer {
             [routes.wake(), chunks.wake(), feeds.wake(), self.host.wake(), self.player.wake, self.inquiries.wake()];
         parts
             .into_iter()
+            .chain([self.host.restoring_wake()])
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
             .chain([self.overviews.wake(), self.signer.wake(), self.filer.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
@@ -354,6 +356,9 @@ impl Peer {
                     Waiter::Send(to, message) => self.env.net.send(&to, *message),
                     Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),
                 }
+            }
+            if self.env.net.now >= self.host.restoring_wake() {
+                self.host.tend_restoring(&mut self.env);
             }
             self.heed_fault();
             self.host.drive(&mut self.env);

@@ -88,6 +88,7 @@ impl Peer {
                 let subject = Subject::Digests(Box::new(crate::inquiries::Digesting::of(stretch)));
                 return self.inquiries.begin(net, client, tag, cell, subject);
             }
+            Collect::Fetch(cell, chunk) => return self.inquiries.fetching.begin(net, client, tag, cell, chunk),
             Collect::Hosts(cell) => {
                 let hint =
                     self.host.hint(net, cell).or_else(|| self.env.routes.hint(cell).cloned()).unwrap_or_default();

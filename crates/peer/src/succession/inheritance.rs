@@ -233,7 +233,7 @@ pub fn order_in(world: &World, records: &[(Key, Bytes)]) -> Option<Order> {
 
 fn inventory_of(new: &NewWorld) -> Option<Inventory> {
     let fate = |player: &PeerId| (Inventory::key_of(*player), !new.losses.emptied_avatars.contains(player));
-    (new.cells() <= MAX_COPIED_CELLS && new.avatars.len() <= MAX_LISTED_AVATARS).then(|| {
+    (new.dormant.is_empty() && new.cells() <= MAX_COPIED_CELLS && new.avatars.len() <= MAX_LISTED_AVATARS).then(|| {
         Inventory {
             cells: new.versions.clone(),
             emptied_cells: new.losses.emptied_cells.clone(),

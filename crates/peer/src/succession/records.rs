@@ -37,6 +37,7 @@ impl Sharing {
                 | Record::LeftBehind
                 | Record::Handovers
                 | Record::Habit
+                | Record::Dormant
                 | Record::Hidden,
             ) => Self::Dropped,
             Some(

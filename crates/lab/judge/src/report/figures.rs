@@ -149,6 +149,11 @@ pub(super) fn all(findings: &Findings, violations: &[Violation], excused: usize)
         "within_5s": ratio(whole.count(Count::VisitsPrompt), visits),
         "kept_waiting": whole.count(Count::VisitsKeptWaiting),
     });
+    all["backup"] = json!({
+        "count": tally.backups.iter().filter(|it| it.is_whole).count(),
+        "line_share": number(tally.backups.first().map(|it| it.line_share)),
+        "copied_share": number(tally.backups.last().map(|it| it.copied_share)),
+    });
     all["breakdown"] = tally.breakdown.json();
     all["exposure"] = exposure(&tally.exposure);
     let of_kind = |kind: Kind| (name_of(&kind), violations.iter().filter(|found| found.kind == kind).count());

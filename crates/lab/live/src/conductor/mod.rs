@@ -2,6 +2,7 @@
 //!
 //! Every machine hears every order. It passes over those for peers that are elsewhere.
 
+mod backups;
 mod rejoin;
 
 use std::collections::BTreeSet;
@@ -36,6 +37,7 @@ pub struct Conductor<'a> {
     numbers: Map<PeerId, PeerNo>,
     fed_at: Time,
     cuts: Cuts,
+    backing_up: Option<backups::BackingUp>,
     /// Crashed peers whose disks may have forgotten whom they knew.
     forgetful: BTreeSet<PeerNo>,
     /// Peers that have left for good. Their seats go once the judge has their last facts.
@@ -58,6 +60,7 @@ impl<'a> Conductor<'a> {
             numbers: population.first().map(|peer| (population.identity(peer).id(), peer)).collect(),
             fed_at: Time(0),
             cuts: Cuts::default(),
+            backing_up: None,
             forgetful: BTreeSet::new(),
             gone: Vec::new(),
             syncs: Syncs::default(),
@@ -104,6 +107,7 @@ impl<'a> Conductor<'a> {
                 self.deaths.push(death);
             }
         }
+        self.tend_backup()?;
         self.fed_at = self.venue.clock.now();
         let tapes = seats.iter().flat_map(|seat| seat.desk.take_tapes()).collect();
         // After the tapes, so that nothing in them comes of a healing that the judge does not know of.
@@ -147,7 +151,13 @@ impl<'a> Conductor<'a> {
                 seat.strike(Life::Leaving);
             }),
             Order::Vanish(peer) => self.vanish(peer)?,
-            Order::Crash { peer, disk } => self.crash(peer, disk)?,
+            Order::Crash { peer, disk } => {
+                if let Some(job) = self.backing_up.as_mut().filter(|it| it.peer == peer) {
+                    job.kill();
+                }
+                self.crash(peer, disk)?
+            }
+            Order::BackUp(peer) => self.back_up(peer)?,
             Order::Pause(peer) => self.silence(peer, Life::Paused),
             Order::Resume(peer) => self.at(peer, |seat| seat.strike(Life::Resumed)),
             Order::Condition { peer, conditions } => {

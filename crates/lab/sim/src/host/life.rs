@@ -80,6 +80,9 @@ impl Host {
         if fate != DiskFate::Kept {
             self.recorder.rebooted(now, fate.sets_back());
         }
+        if let Some(job) = &mut self.backing_up {
+            job.kill(now, fate != DiskFate::Kept);
+        }
         self.inputs.clear();
         self.socket = None;
         self.processor.forget_unread();

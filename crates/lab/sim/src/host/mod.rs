@@ -1,6 +1,7 @@
 //! One home: the shell around one peer, with its player, disk and line. It outlasts the peer's processes.
 
 mod ahead;
+mod backing_up;
 mod costs;
 mod life;
 mod line;
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use ahead::{Turn, anticipate};
 use api::{Reply, Request};
+use backing_up::{BACKUP_CLIENT, BackingUp};
 use judge::Recorder;
 pub use line::{Arrival, Flight, Intercept, Network, Verdict};
 use line::{Leg, Line, Meter};
@@ -107,6 +109,7 @@ pub struct Host {
     /// The release that its next start runs.
     pub game: &'static dyn game::Game,
     pub guest: Option<Box<Guest>>,
+    pub backing_up: Option<Box<BackingUp>>,
     /// The one that it joined with, which is kept beside its key.
     pub invite: Option<Invite>,
     /// The latest that it made.
@@ -134,6 +137,7 @@ impl Host {
             diary: None,
             game: &rules::Driftmoor,
             guest: None,
+            backing_up: None,
             invite: None,
             made_invite: None,
             shouts_from: None,
@@ -304,6 +308,7 @@ impl Host {
         let now = context.now;
         loop {
             self.make_moves(now);
+            self.drive_backup(now);
             let Some(process) = self.process.as_mut().filter(|_| self.socket.is_none()) else { return };
             if !self.processor.may_run(now) {
                 if !self.inputs.is_empty() {
@@ -367,8 +372,13 @@ impl Host {
             Effect::Write(batch) => self.disk.write(batch),
             Effect::StoreChunk(chunk, blob) => self.disk.submit(now, ChunkJob::Store(chunk, blob)),
             Effect::ReadChunk(hash) => self.disk.submit(now, ChunkJob::Read(hash)),
-            Effect::ReadPart(_) => {}
+            Effect::ReadPart(_) | Effect::Restore(_) => {}
             Effect::EraseChunk(hash) => self.disk.submit(now, ChunkJob::Erase(hash)),
+            Effect::Reply(BACKUP_CLIENT, reply) => {
+                if let Some(job) = &mut self.backing_up {
+                    job.hear(now, reply);
+                }
+            }
             Effect::Reply(_, reply) => self.reply(now, reply),
             Effect::Note(note) => {
                 trace::note(&note);

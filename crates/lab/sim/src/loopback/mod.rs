@@ -102,7 +102,7 @@ impl Machine {
                 return Some(Input::ChunkStored(name.hash));
             }
             Effect::ReadChunk(hash) => return Some(Input::ChunkRead(hash, self.folder.chunks.get(&hash).cloned())),
-            Effect::ReadPart(_) => {}
+            Effect::ReadPart(_) | Effect::Restore(_) => {}
             Effect::EraseChunk(hash) => _ = self.folder.chunks.remove(&hash),
             Effect::Reply(_, reply) => self.replies.push(reply.decode::<next::Next>()),
             Effect::Exit => (self.process, self.wake) = (None, Time::NEVER),

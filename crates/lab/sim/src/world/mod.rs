@@ -197,6 +197,11 @@ impl Sim {
 
     fn feed(&mut self) {
         let began = Instant::now();
+        if let Some(peer) = self.population.backup_peer().filter(|it| it.index() < self.engine.len()) {
+            let ended =
+                self.engine.with(peer, |host, _| host.backing_up.as_mut().map(|it| std::mem::take(&mut it.ended)));
+            ended.into_iter().flatten().for_each(|(at, backup)| self.judge.observe(at, backup));
+        }
         let tapes = self.engine.with_all(|host, _| host.recorder.take());
         let network = &self.engine.network;
         let reaches = |from, to| !network.cuts.sever(network.numbers[&from], network.numbers[&to]);

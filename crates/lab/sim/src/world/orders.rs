@@ -53,6 +53,10 @@ impl Sim {
             Order::GoHome(peer) => {
                 self.engine.with(peer, |host, context| host.play(context, |player, moves| player.go_home(now, moves)))
             }
+            Order::BackUp(peer) => self.engine.with(peer, |host, context| {
+                host.back_up(&self.population);
+                host.play(context, |_, _| {});
+            }),
             Order::Began { .. } | Order::Degraded(_) | Order::Dispersed(_) => {}
             Order::Settle => drop(self.engine.with_all(|host, _| {
                 host.player.settle(now);

@@ -6,8 +6,8 @@ use api::{Reply, Tag};
 use driftmoor_sim::Sim;
 use peer::Falsehood::ForgeCopy;
 use peer::Note;
-use peer::backup::{Losses, Snapshot, Survey};
-use peer::cuts::{Collection, Collector, Gaps, Question};
+use peer::backup::{Losses, Restoration, Snapshot, Survey};
+use peer::cuts::{Collection, Collector, Gaps, MemoryShelf, Question, Scope};
 use peer::succession::Collect;
 use rules::{Action, Driftmoor, ItemId};
 use stage::scenario::DiskFate;
@@ -24,10 +24,22 @@ const TRAVELLERS: &str = "players.mix = { gather = 0.15, trade = 0.05, cross = 0
 struct Backup {
     peer: PeerNo,
     collector: Collector,
+    shelf: MemoryShelf,
     began: Time,
     open: BTreeMap<Tag, Question>,
     asked: Vec<Question>,
     replies_read: usize,
+}
+
+struct Saved {
+    collection: Collection,
+    shelf: MemoryShelf,
+}
+
+impl Saved {
+    fn snapshots(&self) -> Vec<Snapshot> {
+        self.collection.snapshots(&self.shelf).map(Result::unwrap).collect()
+    }
 }
 
 impl Backup {
@@ -35,9 +47,17 @@ impl Backup {
         sim.listen_to(peer);
         let (world, began) = (*sim.population().world(), sim.now());
         let collector =
-            Collector::new(&Driftmoor, world, Rng::with_seed(began.0 + u64::from(peer.0)), Vec::new(), earlier);
+            Collector::new(&Driftmoor, world, Scope::Images, Rng::with_seed(began.0 + u64::from(peer.0)), Vec::new());
         let replies_read = sim.transcript(peer).replies.len();
-        Self { peer, collector, began, open: BTreeMap::new(), asked: Vec::new(), replies_read }
+        Self {
+            peer,
+            collector,
+            shelf: MemoryShelf::with(earlier),
+            began,
+            open: BTreeMap::new(),
+            asked: Vec::new(),
+            replies_read,
+        }
     }
 
     /// Returns whether it has ended.
@@ -50,12 +70,10 @@ impl Backup {
                 _ => continue,
             };
             if let Some(question) = self.open.remove(tag) {
-                self.collector.on_answer(question, answer, *at - self.began);
+                self.collector.on_answer(&mut self.shelf, question, answer, *at - self.began).unwrap();
             }
         }
-        while self.open.len() < 16
-            && let Some(question) = self.collector.next_question().unwrap()
-        {
+        while let Some(question) = self.collector.next_question(&mut self.shelf).unwrap() {
             let tag = (1 << 30) + self.asked.len() as Tag;
             self.asked.push(question);
             self.open.insert(tag, question);
@@ -66,7 +84,7 @@ impl Backup {
 
     /// The numbers that it has told cells.
     fn cuts(&self) -> usize {
-        let number = |it: &Question| if let Question::Collect(Collect::Cut(_, cut)) = it { Some(*cut) } else { None };
+        let number = |it: &Question| if let Question(Collect::Cut(_, cut)) = it { Some(*cut) } else { None };
         BTreeSet::from_iter(self.asked.iter().filter_map(number).filter(|it| *it != Default::default())).len()
     }
 
@@ -77,10 +95,10 @@ impl Backup {
     }
 
     #[track_caller]
-    fn end(mut self, sim: &mut Sim, seconds: u64, cuts: usize) -> Collection {
+    fn end(mut self, sim: &mut Sim, seconds: u64, cuts: usize) -> Saved {
         sim.within(seconds, "the backup ends", |sim| self.tend(sim));
         assert_eq!(self.cuts(), cuts, "cuts taken");
-        self.collector.finish()
+        Saved { collection: self.collector.finish(), shelf: self.shelf }
     }
 }
 
@@ -101,20 +119,25 @@ fn items_carried(sim: &Sim) -> BTreeSet<ItemId> {
     sim.players().filter_map(|it| sim.sight(it)).flat_map(|it| it.satchel.all().map(|item| item.id)).collect()
 }
 
-fn gaps(sim: &Sim, collection: &Collection) -> Gaps {
-    collection.gaps(&Driftmoor, *sim.population().world()).unwrap()
-}
-
-/// Its successor has every avatar once, and every item at most once and these at least.
+/// Its successor has every avatar once, and every item at most once and these at least, whether that is made at once or a
+/// cell at a time.
 #[track_caller]
-fn assert_whole(sim: &Sim, collection: &Collection, due: &BTreeSet<ItemId>) {
+fn assert_whole(sim: &Sim, saved: &Saved, due: &BTreeSet<ItemId>) {
     let world = *sim.population().world();
-    let survey = Survey::of(&Driftmoor, world, collection.snapshots()).unwrap();
+    let survey = Survey::of(&Driftmoor, world, &saved.snapshots()).unwrap();
     assert_eq!(survey.behind(), BTreeSet::new(), "cells that lack what others show");
     let successor = survey.refound(world.succeeded_by([0; 32]), |_| true);
-    assert_eq!(successor.losses, Losses::default());
+    let restoration = Restoration::of(&Driftmoor, world, &saved.collection, &saved.shelf);
+    assert_eq!([&successor.losses, &restoration.losses()], [&Losses::default(); 2]);
+    let restored = restoration.cells().into_iter().map(|it| restoration.audits(it, successor.world).unwrap().1);
+    assert_each_once(sim, restored, due);
+    assert_each_once(sim, (0..world.cells).filter_map(|it| successor.audit(CellId(it))), due);
+}
+
+#[track_caller]
+fn assert_each_once(sim: &Sim, audits: impl Iterator<Item = protocol::Audit>, due: &BTreeSet<ItemId>) {
     let (mut avatars, mut items) = (Vec::new(), Vec::new());
-    for audit in (0..world.cells).filter_map(|it| successor.audit(CellId(it))) {
+    for audit in audits {
         let ledger: rules::Ledger = decode(&audit.ledger).unwrap();
         assert!(audit.outbound.is_empty());
         avatars.extend(ledger.avatars);
@@ -141,10 +164,10 @@ fn a_backup_among_three_hundred_crossings_a_second_has_every_item_and_avatar_onc
     let (rate, due) = (crossings(&mut sim), items_carried(&sim));
     assert!(rate >= 310 && due.len() > 200, "{rate} crossings a second, and {} items", due.len());
     let began = sim.now();
-    let collection = Backup::begin(&mut sim, FOUNDER, &[]).end(&mut sim, 60, 1);
+    let saved = Backup::begin(&mut sim, FOUNDER, &[]).end(&mut sim, 60, 1);
     println!("{rate} crossings a second, {} items, {:?}", due.len(), sim.now() - began);
-    assert_eq!(gaps(&sim, &collection), Gaps::default());
-    assert_whole(&sim, &collection, &due);
+    assert_eq!(saved.collection.gaps.clone(), Gaps::default());
+    assert_whole(&sim, &saved, &due);
 }
 
 #[test]
@@ -161,8 +184,8 @@ fn so_have_three_backups_at_once_while_cells_are_born() {
         backups.push((backup, due));
     }
     for (backup, due) in backups {
-        let collection = backup.end(&mut sim, 60, 1);
-        assert_whole(&sim, &collection, &due);
+        let saved = backup.end(&mut sim, 60, 1);
+        assert_whole(&sim, &saved, &due);
     }
     sim.assert_promises_kept();
 }
@@ -184,9 +207,9 @@ fn images_outlast_restarts_and_the_loss_of_most_who_took_them() {
         pair.iter().for_each(|&peer| sim.leave(peer));
     }
     sim.run_for(secs(10));
-    let collection = backup.end(&mut sim, 60, 1);
-    assert_eq!(gaps(&sim, &collection), Gaps::default());
-    assert_whole(&sim, &collection, &due);
+    let saved = backup.end(&mut sim, 60, 1);
+    assert_eq!(saved.collection.gaps.clone(), Gaps::default());
+    assert_whole(&sim, &saved, &due);
 }
 
 #[test]
@@ -198,8 +221,8 @@ fn a_backup_whose_images_have_been_pushed_out_takes_another_cut() {
         Backup::begin(&mut sim, peer, &[]).end(&mut sim, 30, 1);
         sim.run_for(secs(2));
     }
-    let collection = backup.end(&mut sim, 30, 2);
-    assert_whole(&sim, &collection, &due);
+    let saved = backup.end(&mut sim, 30, 2);
+    assert_whole(&sim, &saved, &due);
 }
 
 #[test]
@@ -208,15 +231,15 @@ fn a_number_that_a_member_has_made_up_leaves_no_backup_stale_and_none_impossible
     let player = sim.players().find(|&it| sim.cell_of(it) != Some(ROOT)).unwrap();
     let cell = sim.cell_of(player).unwrap();
     for number in [1 << 30, u64::MAX] {
-        let question = Question::Collect(Collect::Cut(cell, decode(&encode(&number)).unwrap()));
+        let question = Question(Collect::Cut(cell, decode(&encode(&number)).unwrap()));
         sim.ask(player, |tag| question.request(tag));
     }
     sim.saves(player, Action::Gather { node: None });
     sim.run_for(secs(5));
     let due = items_carried(&sim);
-    let collection = Backup::begin(&mut sim, FOUNDER, &[]).end(&mut sim, 30, 2);
+    let saved = Backup::begin(&mut sim, FOUNDER, &[]).end(&mut sim, 30, 2);
     assert!(!due.is_empty());
-    assert_whole(&sim, &collection, &due);
+    assert_whole(&sim, &saved, &due);
 }
 
 #[test]
@@ -224,7 +247,7 @@ fn a_coordinator_cannot_put_an_image_of_its_own_into_a_backup() {
     let (mut sim, friend, cell, liar) = crate::lying_voters::at_play();
     // How far into the log the image is that the friend's peer believes. The forged one is at its start.
     let believed = |sim: &mut Sim, number: u64| {
-        let question = Question::Collect(Collect::Cut(cell, decode(&encode(&number)).unwrap()));
+        let question = Question(Collect::Cut(cell, decode(&encode(&number)).unwrap()));
         let Reply::Read { data, .. } = sim.ask(friend, |tag| question.request(tag)) else { return None };
         let ((_kind, _after, _upto, _epoch, index), _) = decode_head::<(u8, u64, u64, u64, u64)>(&data.0).unwrap();
         Some(index)
@@ -244,15 +267,16 @@ fn a_second_backup_fetches_only_the_cells_that_have_changed() {
     let first = Backup::begin(&mut sim, FOUNDER, &[]).end(&mut sim, 30, 1);
     let played_in = BTreeSet::from_iter(sim.players().filter_map(|it| sim.cell_of(it)));
     sim.saves(FOUNDER, Action::Gather { node: None });
-    let mut second = Backup::begin(&mut sim, PeerNo(1), &Vec::from_iter(first.images.into_values()));
+    let mut second = Backup::begin(&mut sim, PeerNo(1), &first.snapshots());
     sim.within(30, "the backup ends", |sim| second.tend(sim));
-    let cell_of = |it: &Question| if let Question::Read(cell, _) = it { Some(*cell) } else { None };
+    let cell_of = |it: &Question| if let Question(Collect::Fetch(cell, _)) = it { Some(*cell) } else { None };
     let fetched = BTreeSet::from_iter(second.asked.iter().filter_map(cell_of));
     assert!(
         played_in.len() > 1 && fetched.len() == 1 && fetched.first().copied() == sim.cell_of(FOUNDER),
         "{fetched:?}"
     );
-    assert_whole(&sim, &second.collector.finish(), &items_carried(&sim));
+    let second = second.end(&mut sim, 1, 1);
+    assert_whole(&sim, &second, &items_carried(&sim));
 }
 
 #[test]
@@ -275,13 +299,23 @@ fn a_frozen_cell_costs_nothing_unless_others_show_what_its_copies_lack() {
         survivors.iter().filter(|_| is_behind).for_each(|&it| sim.restart(it));
         sim.run_for(secs(5));
         let asker = sim.all_but(&voters)[0];
-        let collection = Backup::begin(&mut sim, asker, &[]).end(&mut sim, 120, 1);
-        let Gaps { frozen, lacking } = gaps(&sim, &collection);
+        let saved = Backup::begin(&mut sim, asker, &[]).end(&mut sim, 120, 1);
+        let Gaps { frozen, lacking } = saved.collection.gaps.clone();
         if is_behind {
             assert!(lacking.contains(&cell), "{lacking:?}");
+            let world = *sim.population().world();
+            let restoration = Restoration::of(&Driftmoor, world, &saved.collection, &saved.shelf);
+            let emptied = restoration.losses().emptied_cells;
+            assert!(
+                emptied.contains(&cell) && emptied.iter().all(|&it| !saved.collection.has_image_of(it)),
+                "{emptied:?}"
+            );
+            let restored =
+                restoration.cells().into_iter().map(|it| restoration.audits(it, world.succeeded_by([0; 32])));
+            assert_each_once(&sim, restored.map(|it| it.unwrap().1), &BTreeSet::new());
         } else {
             assert!(frozen.contains(&cell) && lacking.is_empty(), "{frozen:?} {lacking:?}");
-            assert_whole(&sim, &collection, &due);
+            assert_whole(&sim, &saved, &due);
         }
     }
 }
@@ -294,8 +328,8 @@ fn nor_does_a_frozen_root() {
     let (due, asker) = (items_carried(&sim), sim.all_but(&sim.voters(ROOT))[0]);
     sim.majority_of(ROOT, &[]).into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
     sim.run_for(secs(5));
-    let collection = Backup::begin(&mut sim, asker, &[]).end(&mut sim, 120, 1);
-    let Gaps { frozen, lacking } = gaps(&sim, &collection);
+    let saved = Backup::begin(&mut sim, asker, &[]).end(&mut sim, 120, 1);
+    let Gaps { frozen, lacking } = saved.collection.gaps.clone();
     assert!(frozen.contains(&ROOT) && lacking.is_empty(), "{frozen:?} {lacking:?}");
-    assert_whole(&sim, &collection, &due);
+    assert_whole(&sim, &saved, &due);
 }

@@ -34,6 +34,10 @@ impl Director {
             let peer = self.roster.enrol();
             self.plan(Time(0) + scenario.warmup.0 / 2 * n / (scenario.peers.turned_away + 1), Task::Intrude(peer));
         }
+        if population.backup_peer().is_some() {
+            let peer = self.roster.enrol();
+            self.plan(Time(0) + scenario.warmup.0 / 2, Task::Intrude(peer));
+        }
     }
 
     /// The steady state: a moment falls into a session with a chance in proportion to its length, and anywhere in it.

@@ -61,6 +61,7 @@ impl Director {
                     self.plan_unless_settled(at, Task::Upgrade(peer, away));
                 }
             }
+            Kind::Backup { .. } => self.orders.extend(population.backup_peer().map(Order::BackUp)),
             Kind::Order => self.give_order(),
             Kind::Patch => self.give_patch(),
             // These take a client that knows who is who, which only the swarm has.

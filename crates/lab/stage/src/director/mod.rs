@@ -48,7 +48,7 @@ enum Task {
     Found,
     /// One of a founded world's first peers.
     Invite(PeerNo),
-    /// One who is turned away. It never joins the roster, so churn and events leave it alone.
+    /// One who is turned away, or makes the backups. It never joins the roster, so churn and events leave it alone.
     Intrude(PeerNo),
     Arrive,
     /// Ordinary churn: somebody else arrives instead.

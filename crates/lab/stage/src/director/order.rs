@@ -63,6 +63,8 @@ pub enum Order {
     GoHome(PeerNo),
     /// A `degrade` has just changed these peers' conditions.
     Degraded(Vec<PeerNo>),
+    /// Back the world up through this peer, again after each crash, until one has ended.
+    BackUp(PeerNo),
     /// The crowd in this cell is over.
     Dispersed(CellId),
     /// Every fault has just been healed. From now on nobody acts or leaves.
@@ -83,6 +85,7 @@ impl Order {
             | Self::Move(peer)
             | Self::Pause(peer)
             | Self::GoHome(peer)
+            | Self::BackUp(peer)
             | Self::Resume(peer)
             | Self::Condition { peer, .. }
             | Self::Gather { peer, .. } => Some(peer),

@@ -12,6 +12,9 @@ impl Director {
         let groups = self.groups_of(who, groups);
         let mut pool: Vec<PeerNo> = match &who.of {
             Pool::Peers | Pool::Oldest => self.running().collect(),
+            Pool::Backup => {
+                return Vec::from_iter(self.population.backup_peer().filter(|it| self.roster[*it].has_process()));
+            }
             Pool::Region(name) => {
                 let regions = &self.population.scenario().network.regions;
                 self.running().filter(|peer| regions[self.population.traits(*peer).region].name == *name).collect()
@@ -57,7 +60,9 @@ impl Director {
 
     fn groups_of(&self, who: &Who, groups: &dyn Groups) -> Vec<Group> {
         let cells = match (&who.of, who.cell) {
-            (Pool::Peers | Pool::Oldest | Pool::Region(_) | Pool::Continent(_) | Pool::Line(_), _) => Vec::new(),
+            (Pool::Peers | Pool::Oldest | Pool::Backup | Pool::Region(_) | Pool::Continent(_) | Pool::Line(_), _) => {
+                Vec::new()
+            }
             (_, None) => groups.occupied(),
             (_, Some(CellChoice::Popular(rank))) => vec![self.population.popularity().ranked()[rank as usize - 1]],
             (_, Some(CellChoice::Crowd)) => self.latest_crowd.into_iter().collect(),

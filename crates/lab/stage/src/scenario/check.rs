@@ -107,6 +107,9 @@ impl Scenario {
                 Pool::Continent(name) if !regions().any(|it| it.continent() == name) => {
                     return lacks("continent", name);
                 }
+                Pool::Backup if self.backup_mbit().is_none() => {
+                    return Err("`who.of` is \"backup\", but no event makes one".into());
+                }
                 Pool::Line(name) if !self.peers.lines.iter().any(|it| it.name == *name) => {
                     return Err(format!("`who.of` names the line \"{name}\", which `peers.lines` lacks"));
                 }
@@ -137,6 +140,10 @@ impl Scenario {
                 within("cores", to.cores, CORES)?;
                 within("reorder", to.reorder, SHARE)
             }
+            Kind::Backup { downlink_mbit } if self.backup_mbit() != Some(downlink_mbit) => {
+                Err("one peer makes all backups, so their `downlink_mbit` must be the same".into())
+            }
+            Kind::Backup { downlink_mbit } => within("downlink_mbit", [downlink_mbit], MBIT),
             Kind::Clock { rate, .. } => within("rate", [rate], 0.001..=1000.0),
             Kind::Scatter { .. }
             | Kind::Upgrade { .. }

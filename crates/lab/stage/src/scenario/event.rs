@@ -86,6 +86,9 @@ pub enum Kind {
     Moderate,
     Amend,
     Refound,
+    Backup {
+        downlink_mbit: f64,
+    },
 }
 
 /// What a crashed peer finds when it starts again. All but `Kept` are reboots too.
@@ -145,6 +148,8 @@ pub enum Pool {
     Hosts,
     Followers,
     Oldest,
+    /// The peer that makes the backups.
+    Backup,
     Region(String),
     Continent(String),
     Line(String),
@@ -178,6 +183,7 @@ macro_rules! who_of {
             | Kind::Patch
             | Kind::Moderate
             | Kind::Amend
+            | Kind::Backup { .. }
             | Kind::Refound => None,
             Kind::Logoff { who, .. }
             | Kind::Scatter { who, .. }
@@ -220,6 +226,7 @@ impl Kind {
             Self::Moderate => "moderate",
             Self::Amend => "amend",
             Self::Refound => "refound",
+            Self::Backup { .. } => "backup",
         }
     }
 

@@ -279,6 +279,12 @@ impl Scenario {
         toml::to_string(self).expect("a scenario is plain data")
     }
 
+    pub fn backup_mbit(&self) -> Option<f64> {
+        self.events
+            .iter()
+            .find_map(|it| if let Kind::Backup { downlink_mbit } = it.kind { Some(downlink_mbit) } else { None })
+    }
+
     pub fn cells(&self) -> u32 {
         ((f64::from(self.peers.online) * self.world.cells_per_peer).round() as u32).max(1)
     }

@@ -25,6 +25,7 @@ pub(super) struct EventTable {
     direction: Option<Direction>,
     links: Option<f64>,
     uplink_mbit: Option<f64>,
+    downlink_mbit: Option<f64>,
     delay_ms: Option<f64>,
     fsync_ms: Option<f64>,
     loss: Option<f64>,
@@ -104,11 +105,14 @@ impl EventTable {
             "moderate" => Kind::Moderate,
             "amend" => Kind::Amend,
             "refound" => Kind::Refound,
+            "backup" => {
+                Kind::Backup { downlink_mbit: self.downlink_mbit.take().ok_or_else(|| needs("downlink_mbit"))? }
+            }
             "lie" => Kind::Lie { who: who()?, only: self.only.take() },
             other => {
                 return Err(format!(
                     "unknown kind `{other}`, expected logoff, login, crowd, scatter, crash, pause, partition, flaky, \
-                     degrade, upload, stall, disk_full, clock, lie, upgrade, order, patch or moderate"
+                     degrade, upload, stall, disk_full, clock, lie, upgrade, order, patch, backup or moderate"
                 ));
             }
         })
@@ -145,6 +149,7 @@ impl From<Event> for EventTable {
                 ..common
             },
             Kind::Scatter { over, .. } | Kind::Upgrade { over, .. } => Self { over: Some(over), ..common },
+            Kind::Backup { downlink_mbit } => Self { downlink_mbit: Some(downlink_mbit), ..common },
             Kind::Lie { only, .. } => Self { only, ..common },
             Kind::Crash { disk, .. } => Self { disk: Some(disk), ..common },
             Kind::Pause { .. }
@@ -179,13 +184,14 @@ impl TryFrom<WhoTable> for Who {
             "hosts" => Pool::Hosts,
             "followers" => Pool::Followers,
             "oldest" => Pool::Oldest,
+            "backup" => Pool::Backup,
             other => match other.split_once(':') {
                 Some(("region", name)) => Pool::Region(name.into()),
                 Some(("continent", name)) => Pool::Continent(name.into()),
                 Some(("line", name)) => Pool::Line(name.into()),
                 _ => {
                     return Err(format!(
-                        "unknown `of` \"{other}\", expected peers, coordinators, hosts, followers, oldest, region:NAME, \
+                        "unknown `of` \"{other}\", expected peers, coordinators, hosts, followers, oldest, backup, region:NAME, \
                          continent:NAME or line:NAME"
                     ));
                 }
@@ -220,6 +226,7 @@ impl From<&Who> for WhoTable {
             Pool::Hosts => "hosts".into(),
             Pool::Followers => "followers".into(),
             Pool::Oldest => "oldest".into(),
+            Pool::Backup => "backup".into(),
             Pool::Region(name) => format!("region:{name}"),
             Pool::Continent(name) => format!("continent:{name}"),
             Pool::Line(name) => format!("line:{name}"),

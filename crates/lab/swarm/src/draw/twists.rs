@@ -32,12 +32,14 @@ pub enum Twist {
     EarlierRules,
     /// Successors that are founded among the faults, without some friends.
     Successors,
+    /// Backups among the faults, of which some are killed. The judge founds a successor of each.
+    Backups,
 }
 
 impl Twist {
-    pub const ALL: [Self; 8] = {
+    pub const ALL: [Self; 9] = {
         use Twist::*;
-        [Moderation, Sleepers, FarVoter, ManyCells, BusyCell, Races, EarlierRules, Successors]
+        [Moderation, Sleepers, FarVoter, ManyCells, BusyCell, Races, EarlierRules, Successors, Backups]
     };
 
     /// The seed that lays this twist over a `plain` one.
@@ -62,6 +64,7 @@ impl Dice {
             Twist::Races => self.add_races(scenario),
             Twist::EarlierRules => self.add_earlier_rules(scenario),
             Twist::Successors => self.add_successors(scenario),
+            Twist::Backups => self.add_backups(scenario),
         }
         scenario.events.sort_by_key(|event| event.at);
     }
@@ -201,6 +204,23 @@ impl Dice {
         for _ in 0..4 {
             let at = Duration::from_millis(self.0.u64(5_000..scenario.duration.0.as_millis() as u64));
             scenario.events.push(once(at, None, Kind::Refound));
+        }
+    }
+
+    fn add_backups(&mut self, scenario: &mut Scenario) {
+        let downlink_mbit = [10.0, 100.0][self.0.usize(..2)];
+        for _ in 0..3 {
+            let at = Duration::from_millis(self.0.u64(..scenario.duration.0.as_millis() as u64));
+            scenario.events.push(once(at, None, Kind::Backup { downlink_mbit }));
+            if self.0.u8(..3) == 0 {
+                let who = Who { of: Pool::Backup, cell: None, amount: Amount::Share(1.0) };
+                let at = (at + Duration::from_millis(self.0.u64(..3_000))).min(scenario.duration.0);
+                scenario.events.push(once(
+                    at,
+                    Some(Span(Duration::from_secs(2))),
+                    Kind::Crash { who, disk: DiskFate::Kept },
+                ));
+            }
         }
     }
 }

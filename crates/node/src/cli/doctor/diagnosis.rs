@@ -315,6 +315,7 @@ mod tests {
             home_is_full: false,
             homestead: None,
             knows_homestead: false,
+            on_backup: 0,
             friends: Vec::new(),
             chunk_bytes: 0,
             uplink: protocol::Uplink { kbit: Some(10_000), is_shared: false, sent: Default::default() },

@@ -94,13 +94,16 @@ impl Host {
             SeatTalk::Prepare { parent, .. } if willing && is_in && tree::parent(cell) == Some(parent) => {
                 self.seats.prepare(env, cell, parent, from)
             }
-            SeatTalk::Wake { parent, era, rules, voters }
+            SeatTalk::Wake { parent, era, rules, voters, is_dormant }
                 if tree::parent(cell) == Some(parent)
                     && rules <= env.game.base().version
                     && env.net.condition() != Condition::Sick =>
             {
                 let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
-                if let Some((member, seat)) = member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
+                if member.is_some() && (is_dormant || self.restoring.has(cell)) {
+                    self.wake_dormant(env, from, cell, era, voters);
+                } else if let Some((member, seat)) =
+                    member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
                     && let Some(snapshot) = newborn(env, cell, era, rules, &voters)
                 {
                     self.fill(env, cell, member, seat, snapshot);

@@ -1,5 +1,7 @@
 //! From a survey to the cells of a new world.
 
+mod restoration;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -10,10 +12,12 @@ use wire::{
     Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, Order, PlayerId, Secrets, Tick, Version, World,
 };
 
+pub use self::restoration::{Restoration, Terms};
 use super::survey::{Beyond, Newest, Survey, latest};
 use crate::Key;
 use crate::cell::{
-    Clocks, Instance, Invites, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, rules_version, tree,
+    Clocks, Dormant, Instance, Invites, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, rules_version,
+    tree,
 };
 
 /// A world that has yet to be given to its founder.
@@ -33,6 +37,8 @@ pub struct NewWorld {
     /// The chunks that are in no copy, and their cells.
     pub lacking: BTreeSet<(CellId, Hash)>,
     pub(crate) cells: BTreeMap<CellId, State>,
+    /// The others, which will be [restored](Restoration) when they are born.
+    pub(crate) dormant: BTreeSet<CellId>,
     /// Whether its news is to list letters, reports and lost chunks. That reads every mailbox.
     pub lists_details: bool,
     /// How many events of each old cell it has.
@@ -147,14 +153,11 @@ impl Survey {
                 (if is_taken { &mut strays } else { &mut travellers }).push(Body::of(traveller, *to));
             }
         }
-        // One that cannot be read counts as missing.
-        let is_readable = |body: &Body| {
-            body.enter(&mut untouched(rules, &world, order.as_ref(), body.at.cell), &mut Effects::default()).is_ok()
-        };
-        travellers.retain(is_readable);
-        let travellers = keep_later(&mut places, travellers);
         let mut cells =
             Cells { rules, world, order: order.clone(), games: BTreeMap::new(), effects: Effects::default() };
+        // One that cannot be read counts as missing.
+        travellers.retain(|body| cells.can_read(body));
+        let travellers = keep_later(&mut places, travellers);
         let (mut versions, mut invites) = (BTreeMap::new(), BTreeMap::new());
         for (cell, mut state) in chosen {
             for (player, _) in state.residents().filter(|(player, at)| places[player] != *at).collect::<Vec<_>>() {
@@ -188,7 +191,7 @@ impl Survey {
 
         // One that is only in a copy from before or after those may have parted with anything, or have what another still has.
         strays.extend(older.into_iter().flat_map(|state| cells.bodies_in(state)));
-        strays.retain(|body| !places.contains_key(&body.player) && is_readable(body));
+        strays.retain(|body| !places.contains_key(&body.player) && cells.can_read(body));
         for body in keep_later(&mut places, strays) {
             losses.emptied_avatars.insert(body.player);
             let body = cells.empty(body);
@@ -232,6 +235,7 @@ impl Survey {
             unsure_cells,
             follows_a_loss: shows_a_loss,
             lacking,
+            dormant: BTreeSet::new(),
             lists_details: false,
             versions,
             copied: reached,
@@ -294,6 +298,11 @@ impl Cells {
         (game, &mut self.effects)
     }
 
+    fn can_read(&self, body: &Body) -> bool {
+        let mut game = untouched(self.rules, &self.world, self.order.as_ref(), body.at.cell);
+        body.enter(&mut game, &mut Effects::default()).is_ok()
+    }
+
     fn put(&mut self, body: Body) {
         let (game, effects) = self.get(body.at.cell);
         body.enter(game, effects).expect("it has been read before");
@@ -335,7 +344,11 @@ impl Cells {
 
 impl NewWorld {
     pub fn cells(&self) -> usize {
-        self.cells.len()
+        self.cells.len() + self.dormant.len()
+    }
+
+    pub fn dormant_cells(&self) -> usize {
+        self.dormant.len()
     }
 
     /// Keeps the record of who came by which invite. None admits anybody new, since it may have been withdrawn or used up
@@ -384,6 +397,9 @@ impl NewWorld {
     pub fn records(&mut self, founder: Contact, secrets: &mut Secrets) -> (Vec<(Key, Bytes)>, BTreeSet<ChunkRef>) {
         let (mut records, mut all_chunks) = (Vec::new(), BTreeSet::new());
         for (cell, state) in &mut self.cells {
+            let children = tree::children(&self.world, *cell);
+            let cells = BTreeSet::from_iter(self.dormant.range(CellId(children.start)..CellId(children.end)).copied());
+            state.additions.dormant = (!cells.is_empty()).then_some(Dormant { keeper: founder, cells });
             let (member, (state, chunks)) = (MemberId::draw(secrets), state.checkpoint());
             all_chunks.extend(chunks.to_vec());
             let snapshot = LogSnapshot::first(Configuration::of_voters(&[(member, founder)]), state, chunks);

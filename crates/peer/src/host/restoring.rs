@@ -1,0 +1,202 @@
+//! The keeper's part in the birth of [dormant](crate::cell::Dormant) cells: filling their seats from its backup, and asking for
+//! the birth of those that nobody has needed yet, as fast as their groups fill up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use group::{Configuration, Era, LogSnapshot};
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, MemberId, Time, decode, encode};
+
+use super::Host;
+use crate::Effect;
+use crate::backup::MAX_COPIED_CELLS;
+use crate::cell::tree;
+use crate::disk::{Record, Waiter};
+use crate::env::Env;
+use crate::io::RestoredCell;
+use crate::message::{Message, OfferTalk};
+use crate::sizes::GROUP_SIZE;
+
+/// Cells that nobody waits for, from the call for their birth until their groups are whole. Their copies share one uplink.
+const AT_ONCE: usize = 16;
+const GLANCE: Duration = Duration::from_millis(50);
+const GLANCE_WHILE_IDLE: Duration = Duration::from_secs(2);
+const CALL_AGAIN: Duration = Duration::from_secs(1);
+/// After that another cell gets the turn of one whose parent does not answer, or whose group stays short.
+const PATIENCE: Duration = Duration::from_secs(30);
+const READ_AGAIN: Duration = Duration::from_secs(5);
+/// The record only spares calls after a restart.
+const SAVE_EVERY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Restoring {
+    dormant: BTreeSet<CellId>,
+    /// When each was first called for, and last.
+    called: BTreeMap<CellId, (Time, Time)>,
+    last_called: CellId,
+    births: BTreeMap<CellId, Birth>,
+    /// Born at that time, and still without a whole group.
+    young: BTreeMap<CellId, Time>,
+    /// When `dormant` is next written, if it has changed.
+    save_at: Option<Time>,
+    wake: Time,
+}
+
+/// A seat that its parent has woken.
+struct Birth {
+    parent: Contact,
+    era: Era,
+    voters: Vec<(MemberId, Contact)>,
+    read_at: Time,
+    /// With the chunks that are being stored, and are pinned meanwhile.
+    restored: Option<(Box<RestoredCell>, Vec<ChunkRef>)>,
+}
+
+/// Each number as its distance from the one before, which is one byte.
+pub(crate) fn dormant_record(cells: &BTreeSet<CellId>) -> Bytes {
+    let gaps = cells.iter().scan(0, |last, cell| Some(cell.0 - std::mem::replace(last, cell.0)));
+    encode(&Vec::from_iter(gaps))
+}
+
+impl Host {
+    pub fn load_dormant(&mut self, record: Option<&Bytes>) {
+        let gaps: Vec<u32> = record.and_then(|it| decode(it).ok()).unwrap_or_default();
+        let next = |last: &mut u32, gap: u32| {
+            *last = last.checked_add(gap)?;
+            Some(CellId(*last))
+        };
+        self.restoring.dormant = gaps.into_iter().scan(0, next).filter(|it| !self.replicas.contains_key(it)).collect();
+    }
+
+    /// How many cells no other peer has yet, since they came of this peer's backup.
+    pub fn cells_on_backup(&self) -> usize {
+        let is_alone = |cell| self.replicas.get(cell).is_some_and(|it| it.members().count() < 2);
+        self.restoring.dormant.len() + self.restoring.young.keys().filter(|cell| is_alone(cell)).count()
+    }
+
+    pub fn restoring_wake(&self) -> Time {
+        let Restoring { dormant, births, young, save_at, wake, .. } = &self.restoring;
+        if dormant.is_empty() && births.is_empty() && young.is_empty() && save_at.is_none() {
+            Time::NEVER
+        } else {
+            *wake
+        }
+    }
+
+    pub(super) fn wake_dormant(
+        &mut self,
+        env: &mut Env,
+        parent: Contact,
+        cell: CellId,
+        era: Era,
+        voters: Vec<(MemberId, Contact)>,
+    ) {
+        let birth = Birth { parent, era, voters, read_at: env.net.now, restored: None };
+        self.restoring.births.entry(cell).or_insert(birth).parent = parent;
+        self.restoring.wake = env.net.now;
+    }
+
+    pub fn on_restored(&mut self, env: &mut Env, mut restored: Box<RestoredCell>) {
+        let Some(birth) = self.restoring.births.get_mut(&restored.cell).filter(|it| it.restored.is_none()) else {
+            return;
+        };
+        let names = Vec::from_iter(restored.contents.iter().map(|&(name, _)| name));
+        env.chunks.pin(&names);
+        for (name, contents) in std::mem::take(&mut restored.contents) {
+            env.chunks.store(&mut env.net, name, Blob::Bytes(contents));
+        }
+        (birth.restored, self.restoring.wake) = (Some((restored, names)), env.net.now);
+    }
+
+    pub fn tend_restoring(&mut self, env: &mut Env) {
+        let now = env.net.now;
+        for (&cell, birth) in &mut self.restoring.births {
+            if birth.restored.is_none() && now >= birth.read_at {
+                birth.read_at = now + READ_AGAIN;
+                env.net.effects.push(Effect::Restore(cell));
+            }
+        }
+        let is_stored =
+            |_: &CellId, it: &mut Birth| it.restored.as_ref().is_some_and(|(_, names)| env.chunks.has_all(names));
+        for (cell, birth) in Vec::from_iter(self.restoring.births.extract_if(.., is_stored)) {
+            self.fill_from_backup(env, cell, birth);
+        }
+        let whole = GROUP_SIZE.min(env.net.overlay.len() + 1);
+        self.restoring.young.retain(|cell, born| {
+            let members = self.replicas.get(cell).map_or(GROUP_SIZE, |it| it.members().count());
+            members < 2 || members < whole && now < *born + PATIENCE
+        });
+        self.call_for_births(env);
+        let Restoring { dormant, called, births, young, save_at, wake, .. } = &mut self.restoring;
+        if save_at.take_if(|at| now >= *at).is_some() {
+            env.disk.put_casually(Record::Dormant, dormant_record(dormant));
+        }
+        let is_busy = !called.is_empty() || !births.is_empty() || young.values().any(|&born| now < born + PATIENCE);
+        *wake = now + if is_busy { GLANCE } else { GLANCE_WHILE_IDLE };
+    }
+
+    fn fill_from_backup(&mut self, env: &mut Env, cell: CellId, Birth { parent, era, voters, restored, .. }: Birth) {
+        let (now, Some((restored, names))) = (env.net.now, restored) else { return };
+        let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
+        if let Some((member, mut seat)) = member.and_then(|id| Some((id, self.seats.seat(now, cell, id)?))) {
+            let RestoredCell { state, chunks, tick, .. } = *restored;
+            seat.clock.observe(tick, now);
+            self.fill(
+                env,
+                cell,
+                member,
+                seat,
+                LogSnapshot::first_in(era, Configuration::of_voters(&voters), state, chunks),
+            );
+        }
+        env.chunks.unpin(now, &names);
+        if let Some((replica, of)) = self.touch(cell).zip(tree::parent(cell)) {
+            voters.first().into_iter().for_each(|&(first, _)| replica.group.begin_with(now, first));
+            self.drive(env);
+            env.disk.wait(Waiter::Send(parent, Box::new(Message::Offer(of, OfferTalk::Woken { child: cell }))));
+            self.restoring.young.insert(cell, now);
+            self.restoring.forget(now, cell);
+        }
+    }
+
+    fn call_for_births(&mut self, env: &mut Env) {
+        let (now, restoring) = (env.net.now, &mut self.restoring);
+        // Born before a restart, and since left to others.
+        let runs = |cell: &CellId| {
+            env.routes.vouched(now, *cell).is_some_and(|it| it.coordinator.is_some() && !it.names(env.net.me.id))
+        };
+        for cell in Vec::from_iter(restoring.called.keys().copied().filter(runs)) {
+            restoring.forget(now, cell);
+        }
+        restoring.called.retain(|_, (first, _)| now < *first + PATIENCE);
+        // Among few, everybody hosts every cell, and no peer can carry a large world.
+        let has_room = self.replicas.len() < MAX_COPIED_CELLS;
+        let free = if has_room { AT_ONCE.saturating_sub(restoring.called.len() + restoring.young.len()) } else { 0 };
+        let later = restoring.dormant.range(CellId(restoring.last_called.0.saturating_add(1))..);
+        let in_turn = later.chain(restoring.dormant.range(..=restoring.last_called));
+        for cell in Vec::from_iter(in_turn.filter(|it| !restoring.called.contains_key(it)).take(free).copied()) {
+            restoring.called.insert(cell, (now, Time::NEVER));
+            restoring.last_called = cell;
+        }
+        for (&cell, (_, last)) in &mut restoring.called {
+            if *last == Time::NEVER || now >= *last + CALL_AGAIN {
+                *last = now;
+                env.routes.seek_destination(&mut env.net, cell);
+                env.doubt(cell);
+            }
+        }
+    }
+}
+
+impl Restoring {
+    pub(super) fn has(&self, cell: CellId) -> bool {
+        self.dormant.contains(&cell)
+    }
+
+    fn forget(&mut self, now: Time, cell: CellId) {
+        self.called.remove(&cell);
+        if self.dormant.remove(&cell) {
+            self.save_at.get_or_insert(now + SAVE_EVERY);
+        }
+    }
+}
