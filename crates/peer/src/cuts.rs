@@ -21,7 +21,7 @@ pub use crate::backup::{Collection, Gaps, MemoryShelf, Pieces, Shelf};
 pub use crate::cell::Cut;
 use crate::cell::tree::{self, ROOT};
 use crate::inquiries::Collect;
-pub use crate::inquiries::MAX_FETCHES;
+pub use crate::inquiries::{MAX_FETCHES, PUT_OFF};
 use crate::message::{CutAnswer, ShownImage};
 
 /// In the last, a cell without an image misses the cut.
@@ -168,7 +168,7 @@ impl Collector {
         Ok(Some(Question(asks.swap_remove(self.rng.usize(..asks.len())))))
     }
 
-    /// For every question, with `None` if it has failed. `elapsed` counts from the first.
+    /// For every question, with `None` if it has failed. One that is only [`PUT_OFF`] is asked again instead. `elapsed` counts from the first.
     pub fn on_answer<S: Shelf>(
         &mut self,
         shelf: &mut S,

@@ -48,6 +48,9 @@ export function Everybody({ watch }: { watch: Watch }) {
               <li class="bad">Stopped since that count: {cellWords({ count: stopped.length, cells: stopped })}</li>
             )}
             {endangered.count > 0 && <li class="warn">Endangered: {cellWords(endangered)}</li>}
+            {overview.on_backup > 0 && (
+              <li class="warn">{number(overview.on_backup)} cells have yet to be born from the founder's backup</li>
+            )}
             {!overview.counts_offline_cells && (
               <li class="warn">Not all cells with no voter online could be counted</li>
             )}

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use anyhow::{Context, Result};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt, stream};
-use peer::cuts::{Collection, Collector, MAX_FETCHES, Progress, Question, Shelf};
+use peer::cuts::{Collection, Collector, MAX_FETCHES, PUT_OFF, Progress, Question, Shelf};
 use peer::succession::Collect;
 use tokio::time::Instant;
 use wire::{Bytes, CellId, ChunkRef};
@@ -56,10 +56,16 @@ pub fn fetch<'a>(
 
 /// `None` if the peer says that it has got no answer.
 async fn ask(client: &Client, what: Collect) -> Result<Option<Bytes>> {
-    match client.collect(wire::encode(&what)).await {
-        Err(client::Error::Declined(_)) => Ok(None),
-        answer => {
-            answer.map(Some).context("the peer has stopped answering, so no backup was saved. Start it, and try again")
+    let stopped = "the peer has stopped answering, so no backup was saved. Start it, and try again";
+    loop {
+        match client.collect(wire::encode(&what)).await {
+            Err(client::Error::Declined(why)) if why == PUT_OFF => {}
+            Err(client::Error::Declined(_)) => return Ok(None),
+            // It may be this process that was held up, by its disk.
+            Err(client::Error::TimedOut) => {
+                _ = client.collect(wire::encode(&Collect::Uptime)).await.context(stopped)?
+            }
+            answer => return answer.map(Some).context(stopped),
         }
     }
 }

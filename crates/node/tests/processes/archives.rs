@@ -161,7 +161,7 @@ async fn a_peer_makes_backups_by_itself_and_a_small_worlds_is_a_source_like_any_
 #[tokio::test]
 async fn a_successors_cells_are_born_from_its_backup_when_needed_and_outlive_that_once_friends_have_followed() {
     let (mut old, mut belongings, logbook) = played(3).await;
-    for cell in (100..1900).step_by(200) {
+    for cell in (100..1900).step_by(40) {
         sail(old.client(1), cell).await;
         belongings.say(old.client(1), format!("at {cell}")).await;
     }

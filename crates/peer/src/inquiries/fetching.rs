@@ -27,8 +27,12 @@ const ON_ITS_WAY: Duration = Duration::from_millis(400);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long a host that was busy is left alone, and how often hosts are looked at while none will do.
 const REST: Duration = Duration::from_millis(200);
-/// A host that says that it is busy has the chunk. So that puts off the deadline, up to this.
-const LONGEST: Duration = Duration::from_secs(60);
+/// Every question is answered within the [`DEADLINE`]. So one that has not had its turn by this time is [put off](PUT_OFF).
+const TURN_WITHIN: Duration = Duration::from_secs(4);
+/// The error that means nothing but "ask again".
+pub const PUT_OFF: &str = "that chunk has not had its turn yet";
+/// What was learned of the downlink holds for so long after the last chunk.
+const REMEMBERED: Duration = Duration::from_secs(60);
 /// Enough to keep one stream full.
 const OWED_BY_ONE: u32 = 192 << 10;
 /// An image's piece is mostly shorter. Its cell's chunks are not known until it has come, so it goes first.
@@ -40,6 +44,7 @@ pub(crate) struct Fetching {
     fetches: Vec<Fetch>,
     window: u32,
     cut_at: Option<Time>,
+    came_at: Time,
     /// Hosts that were busy, and until when.
     resting: Vec<(PeerId, Time)>,
     pub wake: Time,
@@ -53,13 +58,20 @@ struct Fetch {
     asked: Option<(PeerId, Time)>,
     /// Each host that has lacked it or has been late, once for each time.
     failed: Vec<PeerId>,
-    /// When it first had its turn, and when it fails.
-    term: Option<(Time, Time)>,
+    began: Time,
+    has_had_its_turn: bool,
 }
 
 impl Default for Fetching {
     fn default() -> Self {
-        Self { fetches: Vec::new(), window: FIRST_WINDOW, cut_at: None, resting: Vec::new(), wake: Time::NEVER }
+        Self {
+            fetches: Vec::new(),
+            window: FIRST_WINDOW,
+            cut_at: None,
+            came_at: Time(0),
+            resting: Vec::new(),
+            wake: Time::NEVER,
+        }
     }
 }
 
@@ -68,10 +80,19 @@ impl Fetching {
         if self.fetches.len() >= 4 * MAX_FETCHES || !net.world.contains(cell) {
             return fail(net, client, tag, "too many chunks are being fetched, or there is no such cell".into());
         }
-        if self.fetches.is_empty() && self.cut_at.is_none_or(|at| net.now > at + LONGEST) {
+        if net.now > self.came_at + REMEMBERED {
             (self.window, self.cut_at) = (FIRST_WINDOW, None);
         }
-        let fetch = Fetch { client, tag, cell, chunk, asked: None, failed: Vec::new(), term: None };
+        let fetch = Fetch {
+            client,
+            tag,
+            cell,
+            chunk,
+            asked: None,
+            failed: Vec::new(),
+            began: net.now,
+            has_had_its_turn: false,
+        };
         self.fetches.insert(if chunk.len <= SMALL { 0 } else { self.fetches.len() }, fetch);
         self.wake = net.now;
     }
@@ -91,6 +112,7 @@ impl Fetching {
             net.reply(client, Reply::Read { tag, data: data.clone() });
             self.wake = net.now;
         }
+        self.came_at = net.now;
         let queued_at = net.links.downlink_queued_at().filter(|&at| net.now - at < ON_ITS_WAY);
         let window = match (queued_at, self.cut_at) {
             (Some(queued), Some(cut)) if queued - cut < ON_ITS_WAY => self.window,
@@ -113,8 +135,6 @@ impl Fetching {
             self.resting.push((from, now + REST));
             if !is_busy {
                 fetch.failed.push(from);
-            } else if let Some((began, deadline)) = &mut fetch.term {
-                *deadline = (now + DEADLINE).min(*began + LONGEST);
             }
         }
     }
@@ -126,8 +146,12 @@ impl Fetching {
     pub fn tend(&mut self, env: &mut Env) {
         let now = env.net.now;
         self.resting.retain(|&(_, until)| now < until);
-        for it in self.fetches.extract_if(.., |it| it.term.is_some_and(|(_, deadline)| now >= deadline)) {
-            fail(&mut env.net, it.client, it.tag, format!("no host of cell {} has given that chunk", it.cell));
+        let is_over =
+            |it: &mut Fetch| now + REST >= it.began + if it.has_had_its_turn { DEADLINE } else { TURN_WITHIN };
+        for Fetch { client, tag, cell, has_had_its_turn, .. } in self.fetches.extract_if(.., is_over) {
+            let why =
+                if has_had_its_turn { format!("no host of cell {cell} has given that chunk") } else { PUT_OFF.into() };
+            fail(&mut env.net, client, tag, why);
         }
         let mut owed = wire::Map::<PeerId, u32>::default();
         for fetch in &mut self.fetches {
@@ -159,9 +183,7 @@ impl Fetching {
             };
             let best = hosts.iter().filter(is_free).min_by_key(cost).copied();
             // While its hosts are only sending us others, it has not had its turn.
-            if best.is_some() || hosts.is_empty() {
-                fetch.term.get_or_insert((now, now + DEADLINE));
-            }
+            fetch.has_had_its_turn |= best.is_some() || hosts.is_empty();
             if let Some(host) = best {
                 fetch.asked = Some((host.id, now));
                 on_their_way = on_their_way.saturating_add(fetch.chunk.len);

@@ -20,7 +20,7 @@ use self::changes::Changes;
 pub use self::collecting::{Collect, Standings};
 pub(crate) use self::digests::Digesting;
 use self::fetching::Fetching;
-pub use self::fetching::MAX_FETCHES;
+pub use self::fetching::{MAX_FETCHES, PUT_OFF};
 use self::reading::ReadMarks;
 pub(crate) use self::reading::Reading;
 use crate::ClientId;

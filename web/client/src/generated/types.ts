@@ -709,6 +709,10 @@ counts_offline_cells: boolean,
  */
 endangered: CellList,
 /**
+ * In a successor: the cells that have yet to be born from the backup that its founder keeps.
+ */
+on_backup: number,
+/**
  * From a player's action until its peer knew that it was saved. Crossings are timed apart.
  */
 actions: Timings, crossings: Timings,
@@ -1069,6 +1073,10 @@ homestead: CellId | null,
  * The avatar is in play, or this peer has seen it set out on the crossing that it is on.
  */
 knows_homestead: boolean,
+/**
+ * In a successor that this peer has founded: the cells that only it and its backup have yet.
+ */
+on_backup: number,
 /**
  * What the other members of a small world run. In a large one, only those who cannot talk to this peer.
  */

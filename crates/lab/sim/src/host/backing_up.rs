@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use judge::Happening;
 use peer::backup::Snapshot;
-use peer::cuts::{Collector, MemoryShelf, Question, Scope};
+use peer::cuts::{Collector, MemoryShelf, PUT_OFF, Question, Scope};
 use peer::succession::Collect;
 use peer::{ClientId, Input};
 use protocol::{Admission, Reply, Tag};
@@ -45,9 +45,13 @@ impl BackingUp {
         }
     }
 
-    pub(super) fn hear(&mut self, now: Time, reply: Reply) {
+    pub(super) fn hear(&mut self, now: Time, reply: Reply, inputs: &mut Vec<Input>) {
         let (tag, answer) = match reply {
             Reply::Read { tag, data } => (tag, Some(data.0)),
+            Reply::Error { tag: Some(tag), message } if message == PUT_OFF => {
+                let question = self.run.as_ref().and_then(|run| run.open.get(&tag));
+                return inputs.extend(question.map(|it| Input::Request(BACKUP_CLIENT, it.request(tag))));
+            }
             Reply::Error { tag: Some(tag), .. } => (tag, None),
             _ => return,
         };

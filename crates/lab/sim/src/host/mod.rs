@@ -376,7 +376,7 @@ impl Host {
             Effect::EraseChunk(hash) => self.disk.submit(now, ChunkJob::Erase(hash)),
             Effect::Reply(BACKUP_CLIENT, reply) => {
                 if let Some(job) = &mut self.backing_up {
-                    job.hear(now, reply);
+                    job.hear(now, reply, &mut self.inputs);
                 }
             }
             Effect::Reply(_, reply) => self.reply(now, reply),

@@ -333,3 +333,17 @@ fn nor_does_a_frozen_root() {
     assert!(frozen.contains(&ROOT) && lacking.is_empty(), "{frozen:?} {lacking:?}");
     assert_whole(&sim, &saved, &due);
 }
+
+#[test]
+fn a_backup_that_is_killed_goes_on_with_what_it_has_though_its_chunks_wait_long_for_a_thin_line() {
+    let mut sim = Sim::story(
+        "duration = '110s'\npeers.online = 20\nworld.cells_per_peer = 1\nworld.cell_kb = 600\n\
+         event = [{ at = '10s', kind = 'backup', downlink_mbit = 2 }, \
+         { at = '35s', kind = 'crash', who = { of = 'backup' }, for = '1s', disk = 'unsynced_lost' }]",
+    );
+    sim.play(|_| {});
+    let report = sim.finish().unwrap();
+    assert_eq!(report.violations(), []);
+    let [count, copied_share] = ["backup.count", "backup.copied_share"].map(|figure| report.figure(figure));
+    assert!(count == Some(1.0) && copied_share.is_some_and(|it| it < 0.9), "{count:?} {copied_share:?}");
+}
