@@ -221,6 +221,10 @@ impl Collector {
             (self.round.cut, self.round.collection.cut) = (Some(cut), cut);
             self.visit(ROOT);
         } else {
+            let Round { missed, collection: Collection { copies, .. }, .. } = &mut self.round;
+            // A cell that is lost for good then costs only what could travel from it, and not everybody's play since the last backup.
+            let copied = BTreeSet::from_iter(copies.iter().map(|it| it.cell));
+            copies.extend(missed.keys().filter(|it| !copied.contains(it)).flat_map(|&it| shelf.earlier_copies(it)));
             let copies = Survey::of(self.game, self.world, &self.round.collection.copies)?;
             let mut named = self.round.census.named(&self.world);
             named.extend(copies.missing().into_iter().chain(self.at_hand.iter().map(|it| it.cell)));

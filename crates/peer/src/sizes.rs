@@ -19,6 +19,8 @@ pub(crate) fn withstands_a_liar(group: &group::Group) -> bool {
 pub(crate) const ENDANGERED: usize = GROUP_SIZE - 2;
 /// A copy is as urgent as its group has few voters. One that a rush of travellers waits for counts as if there were none.
 pub(crate) const AWAITED: usize = 0;
+/// In the same place: the copy is a backup's, and goes after all others.
+pub(crate) const FOR_A_BACKUP: usize = 100;
 /// Members are drawn from this many peers closest to the cell's key, the least loaded first.
 pub const NEIGHBOURHOOD: usize = 16;
 /// A peer that knows fewer others than this is among friends: thirty of them, and their spare machines. It learns their

@@ -22,6 +22,8 @@ pub trait Shelf: Pieces {
 
     /// Called for every piece of the cut, at least once, even if an earlier backup has it.
     fn keep_piece(&mut self, name: ChunkRef, contents: Bytes) -> Result<(), Self::Error>;
+    /// What the last backup has of a cell.
+    fn earlier_copies(&self, cell: CellId) -> Vec<Snapshot>;
     fn has_chunk(&self, name: ChunkRef) -> bool;
     fn keep_chunk(&mut self, name: ChunkRef, contents: Bytes) -> Result<(), Self::Error>;
 }
@@ -31,6 +33,7 @@ pub trait Shelf: Pieces {
 pub struct MemoryShelf {
     pieces: BTreeMap<Hash, Bytes>,
     pub chunks: BTreeSet<ChunkRef>,
+    earlier: Vec<Snapshot>,
 }
 
 impl MemoryShelf {
@@ -41,7 +44,7 @@ impl MemoryShelf {
             unmarked.map(|(state, chunks)| pieces_of(&state, &chunks)).unwrap_or_default()
         };
         let pieces = earlier.iter().flat_map(pieces_in).map(|(name, contents)| (name.hash, contents));
-        Self { pieces: pieces.collect(), chunks: BTreeSet::new() }
+        Self { pieces: pieces.collect(), chunks: BTreeSet::new(), earlier: earlier.to_vec() }
     }
 }
 
@@ -57,6 +60,10 @@ impl Shelf for MemoryShelf {
     fn keep_piece(&mut self, name: ChunkRef, contents: Bytes) -> Result<(), UnreadableCell> {
         self.pieces.insert(name.hash, contents);
         Ok(())
+    }
+
+    fn earlier_copies(&self, cell: CellId) -> Vec<Snapshot> {
+        self.earlier.iter().filter(|it| it.cell == cell).cloned().collect()
     }
 
     fn has_chunk(&self, name: ChunkRef) -> bool {
@@ -137,6 +144,12 @@ impl Collection {
         let Some(record) = self.images.get(&cell) else { return Ok(None) };
         let all: Option<Vec<_>> = record.image.pieces.iter().map(|&name| pieces.piece(name)).collect();
         all.and_then(|all| record.snapshot(cell, self.cut, &all.concat())).map(Some).ok_or(UnreadableCell(cell))
+    }
+
+    /// Its image, if that can be read, or its copies.
+    pub fn copies_of(&self, cell: CellId, pieces: &impl Pieces) -> Vec<Snapshot> {
+        let copies = self.copies.iter().filter(|it| it.cell == cell).cloned();
+        self.image(cell, pieces).ok().flatten().into_iter().chain(copies).collect()
     }
 
     /// The images, one at a time, and then the copies.

@@ -270,6 +270,9 @@ impl Host {
 
     /// A crowd's recruit is most likely its next coordinator, for whom all its players wait. So a follower may fill its line.
     pub fn class_of_copy(&self, net: &Net, chunk: Hash, ahead: usize) -> Class {
+        if ahead == crate::sizes::FOR_A_BACKUP {
+            return Class::Repair;
+        }
         // A follower sees nothing of those who wait outside. But only they make a whole group's copy so urgent.
         let is_awaited = |it: &Replica| ahead == AWAITED && it.is_stirring() && it.members().count() >= ENDANGERED;
         let mut crowded =

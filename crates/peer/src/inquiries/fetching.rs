@@ -14,7 +14,7 @@ use crate::ClientId;
 use crate::env::Env;
 use crate::message::{ChunkTalk, Message};
 use crate::net::Net;
-use crate::sizes::GROUP_SIZE;
+use crate::sizes::FOR_A_BACKUP;
 
 /// What one backup keeps open. Their contents fit a client's backlog.
 pub const MAX_FETCHES: usize = 160;
@@ -188,7 +188,7 @@ impl Fetching {
                 fetch.asked = Some((host.id, now));
                 on_their_way = on_their_way.saturating_add(fetch.chunk.len);
                 *owed.entry(host.id).or_default() += fetch.chunk.len.min(ChunkRef::MAX_LEN);
-                env.net.send(&host, Message::Chunk(fetch.chunk.hash, ChunkTalk::Want { ahead: GROUP_SIZE }));
+                env.net.send(&host, Message::Chunk(fetch.chunk.hash, ChunkTalk::Want { ahead: FOR_A_BACKUP }));
             }
             if hosts.is_empty() || best.is_some() && fetch.failed.len() >= hosts.len().min(3) {
                 env.routes.search(&mut env.net, fetch.cell);

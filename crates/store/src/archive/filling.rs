@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
 
-use peer::backup::{Pieces, Shelf};
-use wire::{Bytes, ChunkRef, DISK_VERSION, Hash, Map};
+use peer::backup::{Pieces, Shelf, Snapshot};
+use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, Hash, Map};
 
 use super::dated::{MAGIC, read_piece};
 use super::{Archive, Bulk, Dated, Manifest, PARTIAL, WHOLE};
@@ -115,6 +115,10 @@ impl Shelf for Filling<'_> {
             self.end += contents.len() as u64;
         }
         Ok(())
+    }
+
+    fn earlier_copies(&self, cell: CellId) -> Vec<Snapshot> {
+        self.earlier.map(|it| it.manifest.collection.copies_of(cell, it)).unwrap_or_default()
     }
 
     fn has_chunk(&self, name: ChunkRef) -> bool {

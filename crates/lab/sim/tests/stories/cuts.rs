@@ -347,3 +347,32 @@ fn a_backup_that_is_killed_goes_on_with_what_it_has_though_its_chunks_wait_long_
     let [count, copied_share] = ["backup.count", "backup.copied_share"].map(|figure| report.figure(figure));
     assert!(count == Some(1.0) && copied_share.is_some_and(|it| it < 0.9), "{count:?} {copied_share:?}");
 }
+
+#[test]
+fn a_cell_that_is_lost_for_good_comes_from_the_last_backup_and_costs_no_later_play_elsewhere() {
+    let mut sim = quiet_world("peers.online = 60");
+    let journey = sim.journey();
+    let (traveller, cell, world) = (journey.traveller, journey.from, *sim.population().world());
+    let voters = sim.voters(cell);
+    let asker = sim.all_but(&voters)[0];
+    sim.saves(traveller, Action::Say { text: "before".into() });
+    let first = Backup::begin(&mut sim, asker, &[]).end(&mut sim, 30, 1);
+    sim.saves(traveller, Action::Gather { node: None });
+    sim.saves(traveller, journey.crossing.clone());
+    sim.within(5, "it has crossed", |sim| sim.cell_of(traveller) == Some(journey.to));
+    sim.saves(traveller, Action::Gather { node: None });
+    sim.run_for(secs(5));
+    let due = items_carried(&sim);
+    voters.iter().for_each(|&it| sim.crash(it, DiskFate::Empty));
+    sim.run_for(secs(5));
+
+    let second = Backup::begin(&mut sim, asker, &first.snapshots()).end(&mut sim, 180, 1);
+    assert!(
+        second.collection.gaps.lacking.contains(&cell) && second.collection.has_image_of(journey.to) && due.len() >= 2
+    );
+    let restoration = Restoration::of(&Driftmoor, world, &second.collection, &second.shelf);
+    let restored = |cell| restoration.audits(cell, world.succeeded_by([0; 32])).unwrap().1;
+    assert_each_once(&sim, restoration.cells().into_iter().map(restored), &due);
+    let view: rules::View = decode(&restored(cell).view).unwrap();
+    assert!(view.chat.iter().any(|line| line.text.to_string() == "before"));
+}
