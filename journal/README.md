@@ -100,6 +100,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Why players stalled in ordinary homes](stalls.md)
 - [Knowing who speaks for a cell](strangers.md)
 - [A successor is one cut](successor-is-one-cut.md)
+- [Backups of any size](backups-of-any-size.md)
 - [A successor world, in place of rollback](successor-worlds.md)
 - [Suspects that are no bugs](suspects.md)
 - [The swarm: routers, crowds, and what a lost cell excuses](swarm.md)
@@ -116,6 +117,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Cases that no design can mend](unavoidable.md)
 - [The arguments about liars and successors, read again](liars-arguments-read.md)
 - [Upgrading a world while it runs](upgrades.md)
+- [Upkeep of many idle cells: bundles and credit](upkeep.md)
 - [Whose queue is it?](uplink.md)
 - [The verdict](verdict.md)
 - [Refusing what this program cannot serve exactly](versions.md)

@@ -5,6 +5,7 @@ use std::time::Duration;
 use protocol::{Admission, Scene};
 use wire::{CellId, Index, Time, encode};
 
+use super::rest::Stage;
 use super::visit::{Visit, has_attachment};
 use super::{LastSeen, Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::{Consent, Whereabouts};
@@ -34,7 +35,7 @@ impl Player {
     /// Sends a new session request, so that the reply is later than anything saved so far.
     pub(super) fn ask(&mut self, now: Time) -> u32 {
         if !self.is_wanted {
-            self.able_at = now;
+            (self.able_at, self.rest.needed_at) = (now, now);
         }
         (self.is_wanted, self.asked, self.asked_at) = (true, self.asked + 1, now);
         // The count leads to the avatar's home, so an impatient client must not keep it from rising.
@@ -74,6 +75,8 @@ impl Player {
                 }
             }
             Place::In(_) => return Time::NEVER,
+            // It was asked for before the view was lost.
+            Place::Seeking { .. } if reply.private.is_none() => {}
             Place::Seeking { landed, .. } => {
                 let had_landed = std::mem::replace(landed, true);
                 if !had_landed {
@@ -90,6 +93,7 @@ impl Player {
                     return impatient;
                 }
                 if let Some((_, reply, _)) = self.session_reply.take() {
+                    env.feeds.confirm_view(cell);
                     // The events that would have answered them may lie before this view.
                     if had_landed && reply.asked > 0 {
                         self.actions.send_afresh();
@@ -154,7 +158,8 @@ impl Player {
         }
         if matches!(self.place, Place::Seeking { .. }) && self.lead.is_some() && self.viewers.would_settle(now) {
             ask_voters(env, cell, RouteTalk::Peek);
-            if let Some(LastSeen { crossings, scene }) = self.last_seen.as_deref().filter(|_| !self.logged_in) {
+            let was_away = !self.logged_in || self.rest.stage == Stage::Returning;
+            if let Some(LastSeen { crossings, scene }) = self.last_seen.as_deref().filter(|_| was_away) {
                 self.on_stale_read(*crossings, Scene { coordinator: None, ..scene.clone() });
             }
         }
@@ -185,6 +190,7 @@ impl Player {
             seen,
             fresh_at,
             reached,
+            needs_view: shown.is_none(),
         };
         if env.request(cell, CellRequest::Enter(Box::new(entrance)))
             && let Some(coordinator) = env.routes.coordinator(cell)
