@@ -374,5 +374,5 @@ fn a_cell_that_is_lost_for_good_comes_from_the_last_backup_and_costs_no_later_pl
     let restored = |cell| restoration.audits(cell, world.succeeded_by([0; 32])).unwrap().1;
     assert_each_once(&sim, restoration.cells().into_iter().map(restored), &due);
     let view: rules::View = decode(&restored(cell).view).unwrap();
-    assert!(view.chat.iter().any(|line| line.text.to_string() == "before"));
+    assert!(view.chat.iter().any(|line| line.text == "before"));
 }
