@@ -1093,6 +1093,12 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
 | --- | --- |
 | `tests::no_cell_is_emptied_for_want_of_a_vector_clock` | 100 seeds again, and each must set the scene. The original scene, without the earlier copy, is judged again at every seed in `nor_without_the_earlier_copy_while_the_log_has_the_arrival`, which allows no emptied cell where the old test allowed some. Where a checkpoint hides the arrival it is still K7. |
 | `false_reports::takes_a_copy` | It also asks for the hosts' digests, as a round of copying now does. |
+## One controller
+
+No second reader yet.
+
+- `crowds::muffle`, which two stories of bad relays use, caught only packets of the reliable lane. A crowd's batches now go unacknowledged, so it also catches every message of a feed. The stories' limits are the same.
+- The stories of 530, 621, 622, 623 and K34 lost their `should_panic`, and nothing else.
 ## Words on views, and old disks
 
 No second reader yet.

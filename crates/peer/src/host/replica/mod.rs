@@ -67,8 +67,6 @@ pub(super) struct Replica {
     awake: Option<Box<Awake>>,
     deferring: Option<Box<Deferring>>,
     pub controller: Option<Box<Controller>>,
-    /// Kept from one controller for the next.
-    overrun_at: Option<Time>,
     reigns: Reigns,
     pub newborns: Newborns,
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
@@ -150,7 +148,6 @@ impl Replica {
             awake: None,
             deferring: None,
             controller: None,
-            overrun_at: None,
             reigns: Reigns::default(),
             newborns: Newborns::default(),
             repairing_since: None,
@@ -328,7 +325,8 @@ impl Replica {
             self.rouse(env, self.group.applied());
         }
         let crowd = self.crowd();
-        if let Some(controller) = &mut self.controller {
+        let is_heavy = crowd >= CROWD && self.coordinator().is_some_and(Coordinator::is_heavily_loaded);
+        if let Some(controller) = self.controller.as_mut().filter(|_| !is_heavy) {
             controller.look_in(env, &self.group, crowd);
         }
     }
@@ -374,7 +372,6 @@ impl Replica {
     fn drop_controller(&mut self, env: &mut Env) {
         if let Some(controller) = self.controller.take() {
             env.net.note(Note::SteppedDown { cell: self.cell, epoch: controller.epoch });
-            self.overrun_at = controller.lead.overrun_at;
             controller.members.recruiter.disband(&mut env.net);
         }
     }
