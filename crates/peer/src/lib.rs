@@ -67,7 +67,7 @@ pub use discovery::{Outlook, SearchSchedule};
 pub use inquiries::Ceilings;
 pub use io::{
     Batch, Boot, ClientId, Counter, Edit, Effect, Falsehood, Falsehoods, Guard, Input, Key, Limits, Mark, Note, Origin,
-    Rare, Unreadable,
+    Rare, RestoredCell, Unreadable,
 };
 pub use link::{DoorCall, MAX_DATAGRAM, Usage};
 pub use message::respell;

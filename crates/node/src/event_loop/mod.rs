@@ -48,6 +48,8 @@ pub struct EventLoop {
     new_invite: Option<NewInvite>,
     /// Takes friends' questions about the folder.
     offer: Option<SyncSender<Collector>>,
+    /// Takes the cells that are to be made from a backup.
+    restoring: Option<SyncSender<wire::CellId>>,
     carriers: Option<Carriers>,
     clients: Map<ClientId, Outbox>,
     awaited: Vec<(Condition, oneshot::Sender<()>)>,
@@ -74,6 +76,7 @@ impl EventLoop {
             log,
             new_invite,
             offer: None,
+            restoring: None,
             carriers: None,
             clients: Map::default(),
             awaited: Vec::new(),
@@ -87,8 +90,8 @@ impl EventLoop {
         }
     }
 
-    pub fn offering(self, offer: SyncSender<Collector>) -> Self {
-        Self { offer: Some(offer), ..self }
+    pub fn offering(self, offer: SyncSender<Collector>, restoring: SyncSender<wire::CellId>) -> Self {
+        Self { offer: Some(offer), restoring: Some(restoring), ..self }
     }
 
     pub fn with_carriers(self, carriers: Carriers) -> Self {
@@ -181,6 +184,7 @@ impl EventLoop {
                 Effect::ReadChunk(hash) => self.disk.read_chunk(hash),
                 Effect::EraseChunk(hash) => self.disk.erase_chunk(hash),
                 Effect::ReadPart(question) => _ = self.offer.as_ref().map(|offer| offer.try_send(*question).is_ok()),
+                Effect::Restore(cell) => _ = self.restoring.as_ref().map(|it| it.try_send(cell).is_ok()),
                 Effect::Reply(client, reply) => {
                     self.clients.get(&client).inspect(|outbox| outbox.push(reply));
                     has_replies = true;

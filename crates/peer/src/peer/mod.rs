@@ -194,6 +194,7 @@ impl Peer {
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
+            Input::CellRestored(restored) => self.host.on_restored(&mut self.env, restored),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
             Input::GamePanicked(fault) => {
                 self.env.report_fault(fault.cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault)
@@ -294,6 +295,7 @@ impl Peer {
             [routes.wake(), chunks.wake(), feeds.wake(), self.host.wake(), self.player.wake, self.inquiries.wake()];
         parts
             .into_iter()
+            .chain([self.host.restoring_wake()])
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
             .chain([net.bundles.wake(), self.overviews.wake(), self.signer.wake(), self.filer.wake()])
             .chain([net.processor.wake()])
@@ -374,6 +376,9 @@ impl Peer {
                     Waiter::Send(to, message) => self.env.net.send(&to, *message),
                     Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),
                 }
+            }
+            if self.env.net.now >= self.host.restoring_wake() {
+                self.host.tend_restoring(&mut self.env);
             }
             self.heed_fault();
             self.host.drive(&mut self.env);

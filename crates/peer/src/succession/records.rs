@@ -38,6 +38,7 @@ impl Sharing {
                 | Record::Handovers
                 | Record::Doors
                 | Record::Habit
+                | Record::Dormant
                 | Record::Hidden,
             ) => Self::Dropped,
             Some(
