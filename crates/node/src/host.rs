@@ -265,7 +265,8 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         let _ = has_world.wait_for(|has_world| *has_world).await;
         http::serve(app, served, listener, tabs, options.allow_origin.into(), mail).await
     });
-    let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer, restoring).with_carriers(carriers);
+    let event_loop =
+        EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer, restoring).with_carriers(carriers);
     tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
         ended = out_of_time => ended.map_err(Into::into),
