@@ -32,6 +32,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [A crowd among strangers](crowd-among-strangers.md)
 - [When a crowd loses its coordinator](crowd-failover.md)
 - [A rush on weak hosts](rush.md)
+- [Strangers without a handshake](sessionless.md)
 - [A crowd's processor, and its majority](crowd-quorum.md)
 - [Overload in one cell](overload.md)
 - [The world's figures, from any peer](overview.md)

@@ -1086,3 +1086,9 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
   All are still played, and those for the old coordinator now go to the present one too.
 - `starved::a_crowd_does_not_bury_…` is expected to fail ([623](bug-623-a-starved-crowd-stays-behind.md)). It checks the promises before the shares.
 - Seed 41000000003 of the swarm's worlds with hundreds of cells passed before the merges, and now ends with six voters of seven in a cell. It is an expected failure of its own (607), with the same limits. With eight minutes of settling it recovers, so it is slow and not stuck. The cause is not traced.
+
+## Voters no longer dial ahead
+
+| the change | why it was made | was the old test wrong? | verdict |
+| --- | --- | --- | --- |
+| `short_cuts::the_voters_of_a_cell_that_is_lived_in_call_…` is now `the_sources_voters_send_their_signatures_to_a_coordinator_that_they_have_not_called_ahead`. | It counted the calls that prepared for the signatures, and [those need no session now](sessionless.md). | It tested a mechanism that is gone. The new one loses the whole certificate on the same first journey, and demands the landing within 480 ms. | Not yet checked. |

@@ -203,6 +203,8 @@ pub struct Usage {
     pub calls: u64,
     /// Those of both kinds that have opened a session.
     pub handshakes: u64,
+    /// Those of either end that have done without.
+    pub exchanges: u64,
     /// As of now.
     pub sessions: usize,
 }
@@ -214,6 +216,14 @@ pub enum Output {
         head: Bytes,
         body: Blob,
     },
+    /// A message that its sender did write, but perhaps long ago, and from elsewhere. See [`Brief::Question`](crate::Brief::Question).
+    Question {
+        from: Contact,
+        head: Bytes,
+        asked: crate::Asked,
+    },
+    /// One who has spoken without a session has shown that it is there.
+    Met(Contact),
     Health {
         peer: PeerId,
         health: Health,

@@ -26,6 +26,8 @@ const ROUNDS: [usize; 4] = [3, 0, 6, 3];
 /// The same where we know nobody else who knows it. Each forwarder has to dial it, and if it is silent because too many
 /// are dialling it already, twelve more for each of them keep it so.
 const ROUNDS_FOR_A_STRANGER: [usize; 4] = [1, 0, 1, 1];
+/// The same where we have had to dial, and know of no router in the way. A first miss is then mostly distance or a queue.
+const ROUNDS_FOR_A_DIAL: [usize; 4] = [0, 1, 0, 2];
 /// The least time between rounds. Closer pings would be lost to one and the same burst.
 const MIN_GAP: Duration = Duration::from_millis(60);
 /// The least time from the first miss to a verdict: its router may have filled before it could tell us.
@@ -175,6 +177,7 @@ impl Links {
         let is_router_full = self.queue(now) > FULL_ROUTER;
         let is_unsent = self.transport.is_undialled(self.table[slot].id());
         let is_introduced = self.transport.is_introduced(now, self.table[slot].id());
+        let is_open = !self.table[slot].is_hidden() && !self.table[slot].is_partner();
         let Watch::Asking(inquiry) = &mut self.table[slot].watch else { return };
         if is_unsent {
             return inquiry.next = now + patience;
@@ -194,7 +197,9 @@ impl Links {
             (patience, 0)
         } else if inquiry.is_seconded && inquiry.rounds > 0 && !inquiry.is_cold && !inquiry.met_full_router {
             return self.convict(now, slot);
-        } else if let Some(&probes) = if inquiry.acquaintances.is_empty() && inquiry.rounds > 0 || inquiry.is_cold {
+        } else if let Some(&probes) = if inquiry.is_cold && is_open {
+            ROUNDS_FOR_A_DIAL
+        } else if inquiry.acquaintances.is_empty() && inquiry.rounds > 0 || inquiry.is_cold {
             ROUNDS_FOR_A_STRANGER
         } else {
             ROUNDS

@@ -3,6 +3,7 @@
 //! The core hands [`Links`] messages of any size for any peer, and it answers four questions so that nothing above has to:
 //!
 //! - **Who is it?** The `transport` opens an authenticated QUIC session to each peer that is spoken to.
+//!   A stranger's short messages can do without one (`sessionless`).
 //! - **Who is alive?** Peers that the core [holds](Links::hold) are *partners*. A partner is pinged now and then
 //!   (`liveness`), and one that misses a ping gets an `inquiry`, which ends in [`Health::Up`] or [`Health::Down`]. The
 //!   first to notice raises an [alarm](Links::alarm), and the others check for themselves.
@@ -22,6 +23,7 @@
 mod api;
 mod bucket;
 mod downlink;
+mod expected;
 mod families;
 mod forwarders;
 mod frame;
@@ -35,6 +37,7 @@ mod messages;
 mod paths;
 mod probing;
 mod reach;
+mod sessionless;
 mod silence;
 mod table;
 mod timing;
@@ -51,12 +54,14 @@ use std::time::Duration;
 pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Stay, Usage, Vitals, is_ping};
 pub use location::Location;
 pub use messages::Care;
+pub use sessionless::Brief;
 pub use trace::Traced;
-pub use transport::{MAX_DATAGRAM, WorldFilter, connection, hostile};
+pub use transport::{Asked, MAX_DATAGRAM, WorldFilter, connection, hostile};
 use wire::{Contact, Identity, PeerId, Rng, RulesId, Time, World};
 
 use crate::bucket::Bucket;
 use crate::downlink::Downlink;
+use crate::expected::Expected;
 use crate::frame::Boot;
 use crate::link::Link;
 use crate::liveness::Liveness;
@@ -88,6 +93,7 @@ pub struct Links {
     line: Line,
     locating: Locating,
     seeking: Bucket,
+    expected: Expected,
     outputs: VecDeque<Output>,
     filter: Option<Filter>,
 }
@@ -110,6 +116,7 @@ impl Links {
             line: Line::default(),
             locating: Locating::default(),
             seeking: Bucket::default(),
+            expected: Expected::default(),
             outputs: VecDeque::new(),
             filter: None,
         }
@@ -139,6 +146,8 @@ impl Links {
     pub fn tick(&mut self, now: Time) {
         self.notice_lateness(now);
         self.transport.tick(now);
+        self.take_news_of_exchanges(now);
+        self.tend_the_expected(now);
         while let Some(slot) = self.table.due(now) {
             self.attend(now, slot);
         }
@@ -151,8 +160,13 @@ impl Links {
     }
 
     pub fn next_wake(&self) -> Time {
-        let news = if self.outputs.is_empty() { Time::NEVER } else { Time(0) };
-        self.table.next_wake().min(self.transport.next_wake()).min(self.outside.wake).min(self.probing.wake).min(news)
+        let soonest = if self.outputs.is_empty() { self.expected.next_wake() } else { Time(0) };
+        self.table
+            .next_wake()
+            .min(self.transport.next_wake())
+            .min(self.outside.wake)
+            .min(self.probing.wake)
+            .min(soonest)
     }
 
     pub fn poll(&mut self) -> Option<Output> {
@@ -167,6 +181,9 @@ impl Links {
     /// The datagrams that may leave now. Until this is called, messages to one peer gather to share them.
     pub fn flush(&mut self, now: Time) -> impl Iterator<Item = (SocketAddr, Vec<u8>)> {
         self.transport.evict_hoarders();
+        if !self.transport.exchanges.is_empty() {
+            self.update_exchanges();
+        }
         self.transport.flush(now);
         self.watch_uplink(now);
         self.transport.outgoing.drain(..)
@@ -217,9 +234,9 @@ impl Links {
         link.timing.mean().max(link.timing.floor().map(|floor| floor + Duration::from_millis(queues_ms)))
     }
 
-    /// The same, or else what the session has measured, which a peer that has only just answered has already.
+    /// The same, or else what a session or an exchange has measured, which a peer that has only just answered has already.
     pub fn rough_rtt(&self, peer: PeerId) -> Option<Duration> {
-        self.rtt(peer).or_else(|| self.transport.rtt(peer))
+        self.rtt(peer).or_else(|| self.transport.rtt(peer)).or_else(|| self.transport.exchanges.round_trip(peer))
     }
 
     /// How much longer than usual its answers may take, because it or this peer is short of processor time.
@@ -278,7 +295,7 @@ impl Links {
     }
 
     pub fn vitals(&self, peer: PeerId) -> Option<Vitals> {
-        self.table.get(peer)?.checked_vitals()
+        self.table.get(peer).and_then(Link::checked_vitals).or_else(|| self.transport.exchanges.vitals(peer))
     }
 
     pub fn partners(&self) -> impl Iterator<Item = Contact> {

@@ -87,6 +87,9 @@ impl Links {
 
     /// Probes `contact` now, partner or not, because it has failed to answer. Looks for a forwarder if need be.
     pub fn check(&mut self, now: Time, contact: Contact) {
+        if self.expected.includes(contact.id) {
+            return;
+        }
         let Some(slot) = self.link_to(now, &contact) else { return };
         self.note_hearsay(slot, &contact);
         self.table[slot].used_at = Some(now);

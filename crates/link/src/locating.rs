@@ -40,8 +40,7 @@ impl Link {
     /// A forwarded path says nothing of where its end is.
     fn measurement(&self, now: Time) -> Option<Measurement> {
         let (card, floor) = self.card.zip(self.timing.floor()).filter(|_| self.is_direct())?;
-        let freshness = HALF_STALE.div_duration_f32(HALF_STALE + (now - self.card_at));
-        let weight = if self.is_partner() { 1.0 } else { STRANGER_WEIGHT * freshness };
+        let weight = if self.is_partner() { 1.0 } else { stranger_weight(now - self.card_at) };
         let (to, round_trip_ms) = (card.vitals.location.unwrap_or(NOWHERE), floor.as_secs_f32() * 1e3);
         // Anybody can call, under as many keys as they like.
         (self.is_known() || !self.is_caller).then_some(Measurement { to, round_trip_ms, weight })
@@ -61,6 +60,10 @@ impl Link {
     }
 }
 
+fn stranger_weight(age_of_claim: Duration) -> f32 {
+    STRANGER_WEIGHT * HALF_STALE.div_duration_f32(HALF_STALE + age_of_claim)
+}
+
 /// How much longer the round trip is than a `claim` would make it, or zero if that is within what routes and errors explain.
 fn misstatement_ms(own: Location, claim: Location, measured_ms: u16) -> i16 {
     let (claimed, measured) = (i64::from(own.round_trip_ms(claim)), i64::from(measured_ms));
@@ -77,7 +80,12 @@ fn corrected(claim: Location, misstated_ms: i16) -> Option<Location> {
 impl Links {
     /// Called once a second.
     pub(crate) fn locate(&mut self, now: Time) {
-        let measurements: Vec<_> = self.table.iter().filter_map(|(_, link)| link.measurement(now)).collect();
+        let mut measurements: Vec<_> = self.table.iter().filter_map(|(_, link)| link.measurement(now)).collect();
+        measurements.extend(self.transport.exchanges.sightings().map(|(location, at, round_trip)| Measurement {
+            to: location.unwrap_or(NOWHERE),
+            round_trip_ms: round_trip.as_secs_f32() * 1e3,
+            weight: stranger_weight(now - at),
+        }));
         let Some(nearest) = nearest(&measurements) else { return };
         let Locating { estimate, since, .. } = &mut self.locating;
         let estimate = estimate.get_or_insert_with(|| {

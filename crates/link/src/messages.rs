@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use wire::{Blob, Bytes, Contact, Lane, Packet, PeerId, Reach, Time};
 
+use crate::expected::Withheld;
 use crate::frame::{self, Frame, MAX_WRAPPING, Trial};
 use crate::inquiry::Cause;
 use crate::link::Link;
@@ -41,6 +42,9 @@ impl Links {
 
     /// The same. A message that is too long for one datagram is simply reliable.
     pub fn send_with(&mut self, now: Time, to: &Contact, class: Class, care: Care, head: Bytes, body: Blob) {
+        if let Some(expected) = self.expected.room_for(to.id) {
+            return expected.push(Withheld { to: *to, class, care, head, body });
+        }
         let len = head.len() + body.len();
         let Some(slot) = self.link_to(now, to).filter(|_| len <= MAX_MESSAGE) else {
             return self.transport.usage.dropped += 1;
@@ -94,12 +98,14 @@ impl Links {
 
     /// The same. If it is a call for which there is no room, no partner gives way to it, and nobody who `belongs`.
     pub fn receive_among(&mut self, now: Time, from: SocketAddr, datagram: &[u8], belongs: impl Fn(PeerId) -> bool) {
+        self.transport.fills_its_router = self.fills_its_router(now);
         self.transport.receive(now, from, datagram);
         self.transport.make_room(now, |peer| belongs(peer) || self.table.get(peer).is_some_and(Link::is_known));
         self.transport.evict_hoarders();
         while let Some(arrival) = self.transport.arrivals.pop_front() {
             self.arrive(now, arrival);
         }
+        self.take_news_of_exchanges(now);
         for peer in std::mem::take(&mut self.transport.reset_by) {
             self.outputs.push_back(Output::Reset(peer));
         }
@@ -203,7 +209,7 @@ impl Links {
                 Frame::Trial(trial) if matches!(path, Path::Direct(_)) => self.take_trial(now, slot, trial),
                 Frame::Trial(_) => {}
                 Frame::Addresses(addr, alt) => self.take_addresses(slot, addr, alt),
-                Frame::Meet(forwarder) => _ = self.transport.dial_for(now, from.id, &forwarder.contact()),
+                Frame::Meet(forwarder) => _ = self.transport.dial_for(now, from.id, &forwarder.contact(), false),
             }
         }
     }
@@ -230,5 +236,6 @@ impl Links {
         if self.outside.alt.is_some() {
             self.tell_our_addresses(now, slot);
         }
+        self.stop_expecting(now, self.table[slot].id());
     }
 }

@@ -286,7 +286,7 @@ impl Links {
             }
             Trial::Call(asker)
                 if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH)
-                    && self.transport.dial_for(now, from.id, &Contact::new(asker.id, asker.addr)) =>
+                    && self.transport.dial_for(now, from.id, &Contact::new(asker.id, asker.addr), false) =>
             {
                 let asker = Contact::new(asker.id, asker.addr);
                 let called = Trial::Called { by_stranger: self.table.find(asker.id).is_none() };

@@ -33,5 +33,5 @@ mod upkeep;
 pub use directory::{Directory, ideal_table};
 pub use key::{Distance, Key};
 pub use lookup::{CLOSEST, LookupId, MOST_OF_THE_CLOSEST};
-pub use message::Message;
+pub use message::{MAX_CONTACTS, Message};
 pub use overlay::{Output, Overlay};

@@ -6,7 +6,7 @@ use wire::{CellId, Contact, encode};
 use crate::Key;
 
 /// A little over [`CLOSEST`](crate::CLOSEST), since some will be dead. So many IPv4 contacts fill a datagram.
-pub(crate) const MAX_CONTACTS: usize = 22;
+pub const MAX_CONTACTS: usize = 22;
 
 /// Pairs an answer with its query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

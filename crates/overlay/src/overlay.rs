@@ -157,6 +157,18 @@ impl<V: Serialize> Overlay<V> {
         self.queries.open().iter().find(|it| it.nonce == *nonce && it.stage == Stage::Slow).map(|it| it.sent)
     }
 
+    /// Whether this is the query of a lookup that somebody waits for.
+    pub fn is_awaited(&self, message: &Message<V>) -> bool {
+        let Message::Query { key, .. } = message else { return false };
+        self.lookups.iter().any(|it| it.key == *key && !matches!(it.goal, Goal::Join | Goal::Peers))
+    }
+
+    /// How many in a hundred of the nearest peers have a rendezvous peer.
+    pub fn percent_hidden(&self) -> Option<usize> {
+        let nearest = self.table.entries().get(..CLOSEST)?;
+        Some(100 * nearest.iter().filter(|it| it.contact.via.is_some()).count() / CLOSEST)
+    }
+
     pub fn tick(&mut self, now: Time) {
         if self.queries.next_due() <= now {
             for query in self.queries.overdue(now) {

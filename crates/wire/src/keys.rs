@@ -167,6 +167,11 @@ impl PairKey {
     pub fn code(&self, message: &[u8]) -> [u8; 8] {
         *blake3::keyed_hash(&self.0, message).as_bytes().first_chunk().expect("32 bytes hold 8")
     }
+
+    /// A cipher's key, for one use that `context` names.
+    pub fn derive(&self, context: &[u8]) -> [u8; 16] {
+        *blake3::keyed_hash(&self.0, context).as_bytes().first_chunk().expect("32 bytes hold 16")
+    }
 }
 
 fn bind(purpose: &str, message: &[u8]) -> [u8; 32] {

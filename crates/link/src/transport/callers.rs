@@ -20,6 +20,9 @@ use crate::bucket::Bucket;
 /// Ten handshakes a second from each address, after a burst that a street behind one carrier's router would not reach.
 const HANDSHAKE: Duration = Duration::from_millis(100);
 const CREDIT: Duration = Duration::from_secs(3);
+/// So much of that rate, from all addresses together, is more than a small world makes. And this wait makes a caller's answer late.
+const MANY_CALLS: Duration = Duration::from_secs(1);
+const SLOW: Duration = Duration::from_millis(20);
 /// Sessions with one address: enough for a hall full of players, and a small part of the whole.
 pub const MAX_PER_HOME: usize = 64;
 /// A forwarder speaks for many, and could make them up. All that it brings are charged to it, and it may bring this many
@@ -63,6 +66,9 @@ pub struct Accounts {
     calls: Map<(Payer, bool), Bucket>,
     dials: Map<Payer, Bucket>,
     all_dials: Bucket,
+    /// Of the calls that have been let in.
+    all_calls: Bucket,
+    exchanges: Map<Payer, Bucket>,
 }
 
 impl Accounts {
@@ -71,6 +77,12 @@ impl Accounts {
             return is_proven;
         }
         self.calls.entry((payer, is_proven)).or_default().admit(now, HANDSHAKE / payer.homes(), CREDIT)
+    }
+
+    /// Such a caller is never proven. One whose account a forger has used up dials instead.
+    pub fn admit_exchange(&mut self, now: Time, payer: Payer) -> bool {
+        (self.exchanges.len() < 2 * MAX_SESSIONS || self.exchanges.contains_key(&payer))
+            && self.exchanges.entry(payer).or_default().admit(now, HANDSHAKE / payer.homes(), CREDIT)
     }
 
     fn admit_dial(&mut self, now: Time, payer: Payer, kbit: u32) -> bool {
@@ -82,6 +94,7 @@ impl Accounts {
 
     pub fn forget_the_paid(&mut self, now: Time) {
         self.calls.retain(|_, debt| !debt.level(now).is_zero());
+        self.exchanges.retain(|_, debt| !debt.level(now).is_zero());
         self.dials.retain(|_, debt| !debt.level(now).is_zero());
     }
 }
@@ -117,7 +130,7 @@ impl Transport {
 
     /// Lets a caller wait for an answer, asks it to prove its address, or ignores it.
     fn screen(&mut self, now: Time, call: Call) {
-        if self.callers.len() >= MAX_WAITING {
+        if self.callers.len() >= MAX_WAITING || call.id.is_scouts() && self.is_slowed_by_calls(now) {
             return;
         }
         let payer = self.payer(call.source.path);
@@ -132,12 +145,19 @@ impl Transport {
         }
     }
 
+    /// Then most scouts come only because somebody's handshake is late, and each would make the next later.
+    fn is_slowed_by_calls(&self, now: Time) -> bool {
+        let wait = self.scheduler.age(now, Class::Lookup).max(self.scheduler.wait(now, Class::Lookup));
+        self.accounts.all_calls.level(now) >= MANY_CALLS && (wait >= SLOW || self.fills_its_router)
+    }
+
     fn is_full(&self) -> bool {
         self.sessions.len() + self.callers.len() >= MAX_TO_ANSWER
     }
 
     fn let_wait(&mut self, now: Time, call: Call) {
         self.callers.insert(call.id);
+        self.accounts.all_calls.pour(now, HANDSHAKE, 2 * MANY_CALLS);
         self.scheduler.push(now, Class::Lookup, Turn::Call(Box::new(call)), false);
     }
 
@@ -194,13 +214,13 @@ impl Transport {
     }
 
     /// Dials somebody at another peer's request, unless that has asked too often. Returns whether there is a session.
-    pub fn dial_for(&mut self, now: Time, asker: PeerId, to: &Contact) -> bool {
+    pub fn dial_for(&mut self, now: Time, asker: PeerId, to: &Contact, is_scout: bool) -> bool {
         self.peers.contains_key(&to.id)
             || self.sessions.len() < MAX_TO_ANSWER
                 && self.scheduler.age(now, Class::Lookup) < CREDIT
                 && self.accounts.admit_dial(now, self.payer_for(asker), self.scheduler.pace.kbit)
                 && self.has_room_for(self.payer(Path::Direct(to.addr)))
-                && self.dial(now, to).is_some()
+                && self.dial_as(now, to, is_scout).is_some()
     }
 
     /// The call's turn has come.

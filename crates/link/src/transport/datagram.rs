@@ -28,6 +28,7 @@ const HAS_ITEMS: u8 = 2;
 const HAS_QUIC: u8 = 4;
 const IS_RESET: u8 = 8;
 pub const IS_FRAGMENT: u8 = 16;
+pub const IS_SESSIONLESS: u8 = 32;
 pub const LONGEST_HEADER: usize = 12;
 /// The most that a header and the encryption of items add.
 pub const OVERHEAD: usize = LONGEST_HEADER + 2 + 3 + TAG;
@@ -39,6 +40,13 @@ const MAX_SERIAL: u32 = 1 << 23;
 pub struct SessionId(pub [u8; 5]);
 
 impl SessionId {
+    pub(super) const SCOUT: u8 = 0x80;
+
+    /// Whether it was dialled only in order to forward for somebody.
+    pub(super) fn is_scouts(self) -> bool {
+        self.0[0] & Self::SCOUT != 0
+    }
+
     /// The session that a datagram claims to belong to.
     pub fn of(datagram: &[u8]) -> Option<Self> {
         datagram.get(1..)?.first_chunk().copied().map(Self)
@@ -190,6 +198,18 @@ pub enum Item {
     },
     /// The forwarder has dropped a probe for want of room.
     Busy,
+    /// From a rendezvous peer: a [sessionless](super::exchanges) datagram that has come from this address.
+    Passed {
+        addr: SocketAddr,
+        token: Token,
+        datagram: Bytes,
+    },
+    /// To it: send this one back there. The token shows that the other came from there.
+    Return {
+        addr: SocketAddr,
+        token: Token,
+        datagram: Bytes,
+    },
 }
 
 /// Why a datagram is to be forwarded. A forwarder that is short of room begins nothing new, so that what has begun can end.

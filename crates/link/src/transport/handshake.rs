@@ -27,6 +27,7 @@ use wire::{Hash, Identity, PeerId, World};
 
 use super::datagram::SessionId;
 use super::quic;
+use super::tokens::Token;
 
 /// What DER puts in front of a bare Ed25519 public key.
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -57,6 +58,30 @@ impl Credentials {
         let mut drawn = [0; _];
         self.secrets.fill(&mut drawn);
         self.tagged(SessionId(drawn))
+    }
+
+    /// The id of a dial, which says whether that is only made in order to forward for somebody.
+    pub fn draw_dial(&mut self, is_scout: bool) -> SessionId {
+        let SessionId([first, b, c, d, e]) = self.draw_session();
+        self.tagged(SessionId([first & !SessionId::SCOUT | if is_scout { SessionId::SCOUT } else { 0 }, b, c, d, e]))
+    }
+
+    pub fn draw_token(&mut self) -> Token {
+        let mut drawn = [0; _];
+        self.secrets.fill(&mut drawn);
+        Token(u64::from_le_bytes(drawn))
+    }
+
+    /// Only this peer and `other` can make it, and only if they have the same world and release.
+    pub fn exchange_key(&self, other: PeerId, exchange: SessionId, release: &str) -> Option<[u8; 16]> {
+        let pair = self.identity.pair_key("driftmoor exchange", other)?;
+        Some(pair.derive(&[&self.world_key[..], &exchange.0, release.as_bytes()].concat()))
+    }
+
+    /// Hides the id of an exchange's sender or receiver from those outside the world, or uncovers it.
+    pub fn mask(&self, exchange: SessionId, is_receiver: bool, id: [u8; 32]) -> [u8; 32] {
+        let mask = self.keyed(&[&exchange.0[..], &[is_receiver.into()]].concat());
+        std::array::from_fn(|n| id[n] ^ mask[n])
     }
 
     pub fn knows(&self, id: SessionId) -> bool {

@@ -11,6 +11,8 @@
 //! sending: the newest, except that the peer with the higher key follows the other's choice. Without that exception two
 //! simultaneous diallers would each pick the other's session for good, and no acknowledgment could ride on a reply.
 //!
+//! A few short messages to a stranger need no session at all: see [`exchanges`].
+//!
 //! QUIC is reached only through [`connection`].
 //!
 //! Nothing is ever closed politely. A session that has been forgotten is reset when the other side next uses it, by a
@@ -21,6 +23,7 @@ mod callers;
 pub mod connection;
 mod datagram;
 mod dialling;
+mod exchanges;
 mod fragments;
 mod halves;
 mod handshake;
@@ -50,6 +53,8 @@ use connection::{Endpoint, Event};
 use datagram::{Datagram, Item, Purpose, SessionId};
 pub use datagram::{Echo, Stamp};
 use dialling::Dialling;
+use exchanges::Exchanges;
+pub use exchanges::{Asked, Errand, Introduction, News};
 use fragments::{Fragment, Reassembly};
 use handshake::Credentials;
 pub use meter::{Meter, kbit};
@@ -117,6 +122,7 @@ pub enum Turn {
     Session(SessionId),
     Ready(Box<Parcel>),
     Call(Box<Call>),
+    Exchange(SessionId),
 }
 
 pub struct Transport {
@@ -133,6 +139,9 @@ pub struct Transport {
     /// When a peer of this world last called, or answered a call that we had given up.
     pub stray_at: Time,
     pub dialling: Dialling,
+    /// The home's router has a queue, by what the links have measured.
+    pub fills_its_router: bool,
+    pub exchanges: Exchanges,
     /// Its family is dialled first.
     pub own_addr: Option<SocketAddr>,
 
@@ -187,6 +196,8 @@ impl Transport {
             outgoing: Vec::new(),
             stray_at: Time(0),
             dialling: Dialling::new(),
+            exchanges: Exchanges::default(),
+            fills_its_router: false,
             own_addr: None,
             me: identity.id(),
             credentials,
@@ -265,6 +276,10 @@ impl Transport {
 
     /// The session on which to send to this peer. It is dialled if need be, and its rendezvous peer too.
     pub fn dial(&mut self, now: Time, to: &Contact) -> Option<SessionId> {
+        self.dial_as(now, to, false)
+    }
+
+    fn dial_as(&mut self, now: Time, to: &Contact, is_scout: bool) -> Option<SessionId> {
         while let Some(&id) = self.peers.get(&to.id).and_then(|sessions| sessions.last()) {
             let session = &self.sessions[&id];
             match &session.stage {
@@ -279,14 +294,15 @@ impl Transport {
             }
         }
         let to = &self.orient(*to);
-        let id = self.new_dial(now, to, Handshake::new(vec![Path::Direct(to.addr)], to.via.is_some()))?;
+        let how = Handshake { is_scout, ..Handshake::new(vec![Path::Direct(to.addr)], to.via.is_some()) };
+        let id = self.new_dial(now, to, how)?;
         self.try_contact(now, id, to);
         self.enqueue_dial(now, id);
         Some(id)
     }
 
     fn new_dial(&mut self, now: Time, to: &Contact, how: Handshake) -> Option<SessionId> {
-        let id = self.credentials.draw_session();
+        let id = self.credentials.draw_dial(how.is_scout);
         if to.id == self.me || self.sessions.len() >= MAX_SESSIONS || self.sessions.contains_key(&id) {
             return None;
         }
@@ -403,7 +419,7 @@ impl Transport {
     }
 
     pub fn next_wake(&self) -> Time {
-        let timer = self.timers.first().map_or(Time::NEVER, |&(at, _)| at);
+        let timer = self.timers.first().map_or(Time::NEVER, |&(at, _)| at).min(self.exchanges.next_wake());
         let copy = self.copies.front().map_or(Time::NEVER, |&(at, ..)| at);
         timer.min(copy).min(self.sweep_at).min(self.scheduler.next_wake()).min(self.dialling.next_wake())
     }
@@ -427,6 +443,7 @@ impl Transport {
             }
         }
         self.begin_due_dials(now);
+        self.tick_exchanges(now);
         while let Some((_, id, class, copy)) = self.copies.pop_front_if(|(at, ..)| *at <= now) {
             let has_room = self.scheduler.wait(now, Class::Lookup).is_zero() && !self.dialling.is_congested(now);
             if has_room && self.sessions.contains_key(&id) {
@@ -441,7 +458,9 @@ impl Transport {
             self.accounts.forget_the_paid(now);
             self.introduced.retain(|_, at| now - *at < HANDSHAKE_TIMEOUT);
             self.holes.retain(|_, began| now - *began < HOLE);
-            self.sweep_at = if self.sessions.is_empty() { Time::NEVER } else { now + SWEEP };
+            self.exchanges.forget_the_idle(now);
+            self.sweep_at =
+                if self.sessions.is_empty() && self.exchanges.is_empty() { Time::NEVER } else { now + SWEEP };
         }
     }
 
@@ -449,6 +468,9 @@ impl Transport {
     pub fn receive(&mut self, now: Time, addr: SocketAddr, datagram: &[u8]) {
         self.usage.datagrams_received += 1;
         self.usage.bytes_received += datagram.len() as u64;
+        if self.receive_sessionless(now, addr, datagram) {
+            return;
+        }
         self.receive_from(now, Source { path: Path::Direct(addr), addr, claimed: None, in_fragments: false }, datagram);
     }
 
@@ -486,6 +508,8 @@ impl Transport {
                 }
                 Item::Witness(Some(peer)) => self.introduced.extend(self.is_dialling(peer).then_some((peer, now))),
                 Item::Busy => self.dialling.struggle(now),
+                Item::Passed { addr, token, datagram } => self.receive_passed(now, from.id, (addr, token), &datagram),
+                Item::Return { addr, token, datagram } => self.pass_back(now, from.id, (addr, token), &datagram),
                 item => self.forward(now, from, item),
             }
         }
@@ -533,6 +557,8 @@ impl Transport {
                 | Item::Forwarded { .. }
                 | Item::Witness(_)
                 | Item::Busy
+                | Item::Passed { .. }
+                | Item::Return { .. }
                 | Item::Challenge(_)
                 | Item::Response(_) => {
                     others.push(item);
@@ -691,5 +717,5 @@ impl Transport {
 
 #[cfg(test)]
 pub fn schema() -> formats::Schema {
-    formats::Schema::default().with::<Item>().with::<stream::Prefix>()
+    formats::Schema::default().with::<Item>().with::<stream::Prefix>().with::<exchanges::Contents>()
 }

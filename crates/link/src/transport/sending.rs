@@ -56,6 +56,7 @@ impl Transport {
             match turn {
                 Turn::Session(id) => self.serve(now, id, class),
                 Turn::Ready(parcel) => self.dispatch(now, class, *parcel),
+                Turn::Exchange(id) => self.serve_exchange(now, id, class),
                 Turn::Call(call) => {
                     answers += 1;
                     self.answer(now, *call);
@@ -219,7 +220,7 @@ impl Transport {
             return self.usage.dropped += 1;
         }
         if let Purpose::Probe(Some(addr)) | Purpose::Lookup(Some(addr)) = purpose {
-            self.dial_for(now, from.id, &Contact::new(to, addr));
+            self.dial_for(now, from.id, &Contact::new(to, addr), true);
         }
         if let Some((receiver, _)) = self.direct_session(to) {
             let sender = self.direct_session(from.id).filter(|_| !is_probe);
@@ -231,7 +232,7 @@ impl Transport {
     }
 
     /// The end of every way out. Returns the bytes on the wire.
-    fn emit(&mut self, now: Time, class: Option<Class>, to: SocketAddr, datagram: Vec<u8>) -> usize {
+    pub(super) fn emit(&mut self, now: Time, class: Option<Class>, to: SocketAddr, datagram: Vec<u8>) -> usize {
         // The headers of IP and UDP count against the line too.
         let bytes = datagram.len() + if to.is_ipv4() { 28 } else { 48 };
         self.scheduler.charge(now, bytes);

@@ -104,13 +104,16 @@ pub struct Handshake {
     pub ruled_out: Vec<Path>,
     /// The peer is behind a router that lets no stranger in, so nobody but its rendezvous peer should dial it for us.
     pub is_hidden: bool,
+    /// We dial only in order to forward for somebody.
+    pub is_scout: bool,
     /// QUIC's latest packet, for a path that is added later.
     pub last_sent: Vec<u8>,
 }
 
 impl Handshake {
     pub fn new(paths: Vec<Path>, is_hidden: bool) -> Self {
-        Self { paths, fallback: None, tried_once: None, ruled_out: Vec::new(), is_hidden, last_sent: Vec::new() }
+        let (fallback, tried_once, ruled_out, is_scout, last_sent) = Default::default();
+        Self { paths, fallback, tried_once, ruled_out, is_hidden, is_scout, last_sent }
     }
 }
 

@@ -1,7 +1,9 @@
 //! Tokens that only this peer can make, and that it can check without having kept them.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
-use wire::{Identity, Time, World};
+use wire::{Identity, PeerId, Time, World};
 
 use super::Path;
 use super::datagram::SessionId;
@@ -30,6 +32,11 @@ impl Tokens {
     /// Stands for a caller's path in QUIC's retry tokens. Nobody can find another path that has the same.
     pub fn origin(&self, path: Path) -> Token {
         token(&self.boot_key, &("origin", path))
+    }
+
+    /// Lets a hidden peer answer this address through us.
+    pub fn way_back(&self, hidden: PeerId, addr: SocketAddr) -> Token {
+        token(&self.boot_key, &("way back", hidden, addr))
     }
 
     pub fn challenge(&self, session: SessionId, path: Path, sent: Time) -> Token {

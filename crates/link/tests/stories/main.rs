@@ -12,4 +12,5 @@ mod net;
 mod old_addresses;
 mod pace;
 mod routers;
+mod sessionless;
 mod uplink;

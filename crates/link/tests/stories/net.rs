@@ -33,6 +33,8 @@ pub struct Node {
     pub mtu: usize,
     /// What somebody else in the house is uploading.
     pub other_kbit: u64,
+    /// What it says to any question that comes without a session.
+    pub answer: Option<Bytes>,
     pub log: Vec<(Time, Output)>,
     /// For each datagram: when it was sent, its size on the wire, and how long it waited in the router.
     pub sent: Vec<(Time, usize, Duration)>,
@@ -222,6 +224,9 @@ impl Net {
                     let tell: Vec<_> = members.map(|&member| self.nodes[member].contact).collect();
                     self.nodes[n].links.alarm(self.now, peer, &tell);
                 }
+                Output::Question { from, asked, .. } if let Some(answer) = self.nodes[n].answer.clone() => {
+                    self.nodes[n].links.answer(self.now, (&from, asked), Class::Event, answer)
+                }
                 _ => {}
             }
             self.nodes[n].log.push((self.now, output));
@@ -338,6 +343,7 @@ impl Node {
             loss: 0.001,
             mtu: 1500,
             other_kbit: 0,
+            answer: None,
             log: Vec::new(),
             sent: Vec::new(),
             identity,

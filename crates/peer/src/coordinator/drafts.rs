@@ -36,7 +36,7 @@ pub(super) struct Drafts {
     open: VecDeque<Open>,
     /// For the travellers whom those entries take in.
     replies: Vec<(Index, PlayerId, Box<SessionReply>)>,
-    /// They get this entry's receipts only so that the voters have sessions with them afterwards.
+    /// They get this entry's receipts, though they are not watching.
     strangers: Vec<(Index, Contact)>,
     paid_at: Time,
     /// The watchers as they were last named, and until when each voter need not be told again.
@@ -70,7 +70,7 @@ impl Coordinator {
         all.into_iter().flatten().filter(move |it| it.id != me.id).chain(self.audience.relays_under_root()).take(CROWD)
     }
 
-    /// Has the voters call `stranger` with the next entry. A handshake takes longer than the trip that a receipt saves.
+    /// Has the voters send `stranger` their receipts for the next entry.
     pub(super) fn introduce(&mut self, desk: &Desk, stranger: Contact) {
         let (net, drafts) = (&desk.env.net, &mut self.drafts);
         if self.audience.len() < BUSY

@@ -30,6 +30,16 @@ pub(super) struct Exports {
     ahead: StateAhead,
     /// The last entry that has been looked through.
     foreseen: Index,
+    /// The last destination that has said so.
+    crowded: Option<CellId>,
+}
+
+impl Exports {
+    pub fn note_crowding(&mut self, destination: CellId, is_crowded: bool) {
+        if is_crowded || self.crowded == Some(destination) {
+            self.crowded = is_crowded.then_some(destination);
+        }
+    }
 }
 
 struct Gathering {
@@ -54,7 +64,7 @@ enum Stage {
 
 impl Gathering {
     fn new(env: &Env, group: &Group, (from, to): (CellId, CellId), index: Index, cut: Cut, export: Export) -> Self {
-        let tell = env.routes.coordinator(to).filter(|_| matches!(export, Export::Delivery(_))).map(|it| it.id);
+        let tell = env.routes.coordinator(to).filter(|_| matches!(export, Export::Delivery(_)));
         let request = SigningRequest { index, to, summary: export.summary(), cut, tell };
         Self {
             export,
@@ -95,7 +105,7 @@ impl Gathering {
 impl Coordinator {
     /// Looks through the entries whose appends are about to leave.
     pub fn foresee_exports(&mut self, env: &Env, group: &Group) {
-        let Exports { open, ahead, foreseen } = &mut self.exports;
+        let Exports { open, ahead, foreseen, crowded } = &mut self.exports;
         if group.epoch() != self.epoch || group.config().voters().count() == 1 {
             return;
         }
@@ -107,8 +117,9 @@ impl Coordinator {
             {
                 for (to, export) in facts.iter().filter_map(|fact| state.export_of(&env.net.world, fact)) {
                     let mut gathering = Gathering::new(env, group, (self.cell, to), index, state.cut(), export);
-                    // A crowd that goes home cannot afford to have each avatar sent twice.
-                    gathering.request.tell.take_if(|_| self.audience.len() >= CROWD || env.net.is_backed_up());
+                    // A crowd that gathers or goes home cannot afford to have each avatar sent twice.
+                    let has_a_crowd = self.audience.len() >= CROWD || *crowded == Some(to);
+                    gathering.request.tell.take_if(|_| has_a_crowd || env.net.is_backed_up());
                     open.push(gathering);
                 }
             }
@@ -181,18 +192,6 @@ impl Coordinator {
             }
             let (to, body) = gathering.message();
             self.send_to_cell(desk, to, body);
-        }
-    }
-
-    /// Has the voters open sessions with the coordinator of a cell that a player is about to leave for.
-    pub(super) fn prepare_signers(&self, desk: &mut Desk, to: CellId) {
-        let net = &mut desk.env.net;
-        if let Some(there) =
-            desk.env.routes.coordinator(to).filter(|_| self.audience.len() < CROWD && !net.is_backed_up())
-        {
-            for voter in desk.group.config().voters().filter(|it| it.id != desk.group.me()) {
-                net.send_if_easy(&voter.contact, Message::Signing(self.cell, SigningTalk::Dial(there)));
-            }
         }
     }
 }

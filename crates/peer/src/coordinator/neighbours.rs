@@ -26,10 +26,6 @@ impl Neighbours {
     pub fn new(now: Time) -> Self {
         Self { next_round: now, is_lived_in: false, greeted: Vec::new() }
     }
-
-    pub fn has_greeted(&self, cell: CellId) -> bool {
-        self.greeted.iter().any(|&(of, ..)| of == cell)
-    }
 }
 
 impl Coordinator {
@@ -78,10 +74,6 @@ impl Coordinator {
         }
         // A crowd's handshakes would swamp its quiet neighbours.
         if self.audience.len() < CROWD && !coordinators.is_empty() {
-            // Our voters answer those coordinators themselves, and a handshake takes longer than the trip that this saves.
-            if !desk.env.net.is_small_world() {
-                coordinators.iter().for_each(|&(_, coordinator)| self.introduce(desk, coordinator));
-            }
             for (watcher, _) in self.audience.candidates() {
                 desk.env.net.answer(&watcher, self.cell, Answer::Neighbours(coordinators.clone()));
             }

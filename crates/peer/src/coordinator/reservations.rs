@@ -16,6 +16,7 @@ use crate::cell::{Command, MAX_PRESENT};
 use crate::disk::Waiter;
 use crate::env::Env;
 use crate::message::{CellMessage, CellRequest, Hint, Message};
+use crate::sizes::CROWD;
 
 /// A commit is believed for about as long as another would take. Five seconds saved two trips of most crossings, but let players
 /// depart for a cell whose voters had just died unnoticed: see `journal/shorter-crossings.md`.
@@ -53,6 +54,7 @@ impl Coordinator {
             && self.admits(desk, player.id, member.id)
         {
             desk.env.routes.learn(&mut desk.env.net, source, member, hint.into_hearsay());
+            self.await_call(desk, player);
             desk.env.net.check(player);
             self.reserve(desk, player, source, id, 0);
         }
@@ -87,7 +89,19 @@ impl Coordinator {
     }
 
     pub(super) fn answer_crossing(&self, desk: &mut Desk, player: PlayerId, from: CellId, id: ActionId, room: bool) {
-        self.send_to_cell(desk, from, CellMessage::Reserved { player, id, room, rules: desk.state.rules_version() });
+        let (rules, is_crowded) = (desk.state.rules_version(), self.is_crowded());
+        self.send_to_cell(desk, from, CellMessage::Reserved { player, id, room, rules, is_crowded });
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.audience.len() >= CROWD || self.is_in_a_rush()
+    }
+
+    /// A traveller calls as soon as it knows whom. A quiet cell calls it too, in case that is quicker.
+    pub(super) fn await_call(&self, desk: &mut Desk, traveller: Contact) {
+        if self.is_crowded() {
+            desk.env.net.links.expect_call(desk.env.net.now, traveller.id);
+        }
     }
 
     fn can_answer_from_memory(&self, desk: &Desk) -> bool {

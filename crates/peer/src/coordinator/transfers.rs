@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use protocol::Refusal;
-use wire::{Bytes, CellId, Contact, Epoch, Hash, PeerId, PlayerId, Signature, Time};
+use wire::{Bytes, CellId, Contact, Epoch, Hash, Index, PeerId, PlayerId, Signature, Time};
 
 use super::{Coordinator, Desk};
 use crate::cell::{Command, Export, FencingToken, RequestKey, Sequence, TransferNotice};
-use crate::message::{Answer, CellMessage, CellRequest, Certified, Hint, Message};
+use crate::message::{Answer, CellMessage, CellRequest, Certified, Hint, Message, RouteTalk};
 use crate::net::Net;
 
 /// The source gives up after this long, so the player is back in play within five seconds. It always waits for one commit.
@@ -87,12 +87,7 @@ impl Coordinator {
             crossing.count_in(&desk.env.net, waited);
             desk.env.routes.seek_destination(&mut desk.env.net, to);
             self.offer(desk, &crossing);
-            self.prepare_signers(desk, to);
             self.crossings.insert(player.id, crossing);
-            // Who leaves a cell that is lived in often comes straight back, and that coordinator then needs our voters' word.
-            if let Some(there) = desk.env.routes.coordinator(to).filter(|_| self.neighbours.has_greeted(to)) {
-                self.introduce(desk, there);
-            }
         }
     }
 
@@ -106,7 +101,7 @@ impl Coordinator {
         };
         // The voter who has answered our lookup can pass it on sooner than a handshake would end.
         let net = &mut desk.env.net;
-        let is_at_hand = |it: &Contact| it.id == net.me.id || net.links.is_warm(net.now, it.id);
+        let is_at_hand = |it: &Contact| net.contact_at_hand(it.id).is_some();
         if let Some(hint) =
             desk.env.routes.hint(crossing.to).filter(|_| crossing.unanswered == 1 && !net.is_backed_up())
             && hint.coordinator.is_some_and(|it| !is_at_hand(&it))
@@ -152,7 +147,7 @@ impl Coordinator {
             } else {
                 match (crossing.unanswered, desk.env.routes.coordinator(crossing.to)) {
                     (0, _) => {}
-                    (1, Some(coordinator)) => desk.env.net.check(coordinator),
+                    (1, Some(coordinator)) => desk.env.net.check_coordinator(coordinator),
                     _ => desk.env.doubt(crossing.to),
                 }
                 self.offer(desk, crossing);
@@ -186,10 +181,13 @@ impl Coordinator {
         match body {
             CellMessage::Later { player, wait_ms, successor } => {
                 if let Some(crossing) = self.crossings.get_mut(&player).filter(|it| it.to == from) {
+                    let config = desk.env.routes.hint(from).map_or(Index(0), |hint| hint.config);
                     crossing.unanswered = 0;
                     crossing.offer_at = crossing.offer_at.max(now + Duration::from_millis(wait_ms.into()));
                     if desk.env.routes.tellers.may_add(&desk.env.net, teller.id, successor.iter()) {
-                        successor.into_iter().for_each(|it| desk.env.net.check(it));
+                        // The next offer then needs no round trip before it.
+                        let question = Message::Route(from, RouteTalk::Where { doubt: false, config });
+                        successor.iter().for_each(|it| desk.env.net.send(it, question.clone()));
                     }
                 }
             }
@@ -199,6 +197,7 @@ impl Coordinator {
                 // The view, the attachment and both handshakes then overlap the commits that follow.
                 if !self.audience.is_enrolled(player.id) {
                     let is_stranger = !desk.env.net.links.is_warm(now, player.id) && player.id != desk.env.net.me.id;
+                    self.await_call(desk, player);
                     self.enrol(desk, player, vitals, None);
                     if is_stranger && self.audience.len() <= ALWAYS_ROOM && self.feeds_directly(player.id) == Some(true)
                     {
@@ -211,7 +210,8 @@ impl Coordinator {
             }
             CellMessage::Hello => {}
             CellMessage::Reserved { rules, .. } if rules < desk.state.rules_version() => {}
-            CellMessage::Reserved { player, id, room, .. } => {
+            CellMessage::Reserved { player, id, room, is_crowded, .. } => {
+                self.exports.note_crowding(from, is_crowded);
                 if let Some(crossing) = self.crossings.get(&player).filter(|it| it.key.id == id && it.to == from) {
                     if crossing.was_unknown {
                         self.name_destination(desk, crossing);

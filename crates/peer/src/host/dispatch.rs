@@ -266,7 +266,9 @@ impl Host {
             if is_frozen {
                 self.touch(cell).into_iter().for_each(|replica| replica.give_stale_lead(env, from));
             }
-        } else if let Some(replica) = self.replicas.get_mut(&cell).filter(|it| !it.is_in_a_rush()) {
+        } else if let Some(replica) = self.replicas.get_mut(&cell).filter(|it| !it.is_in_a_rush())
+            && env.net.asker.is_none()
+        {
             replica.note_caller(env.net.now, from);
         }
     }

@@ -6,6 +6,7 @@ mod answer;
 mod append;
 mod appended;
 mod bans;
+mod brief;
 mod chunk;
 mod comparison;
 mod copies;

@@ -163,12 +163,14 @@ pub(crate) enum CellMessage {
         room: bool,
         /// The latest under which an avatar could land.
         rules: u16,
+        /// Send the delivery only once, with its whole certificate.
+        is_crowded: bool,
     },
     /// The offer was heard, but has to wait its turn. Repeat it only after this long.
     Later {
         player: PlayerId,
         wait_ms: u16,
-        /// Who is about to take over. The handshake with it can overlap the wait.
+        /// Who is about to take over. Meeting it can overlap the wait.
         successor: Option<Contact>,
     },
     /// With too few signatures, it is ahead of its commit, and the rest come as `Attested`.

@@ -2,7 +2,7 @@
 
 use group::{Attestation, Subject};
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Contact, Index, PeerId};
+use wire::{CellId, Contact, Index};
 
 use crate::cell::{Cut, ExportSummary};
 
@@ -10,8 +10,6 @@ use crate::cell::{Cut, ExportSummary};
 pub(crate) enum SigningTalk {
     Sign(Box<SigningRequest>),
     Signed(Subject, Box<Attestation>),
-    /// A departure is coming for the cell that this peer coordinates, so open a session.
-    Dial(Contact),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,5 +20,5 @@ pub(crate) struct SigningRequest {
     pub summary: ExportSummary,
     pub cut: Cut,
     /// That cell's coordinator, if a player waits. It is sent the signature too.
-    pub tell: Option<PeerId>,
+    pub tell: Option<Contact>,
 }

@@ -8,6 +8,8 @@ use crate::Note;
 
 /// Travellers go on calling a coordinator for a while after it has handed over.
 const AFTERMATH: Duration = Duration::from_secs(30);
+/// A crowd's coordinator says so more often than this.
+const LATELY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct CrowdMeter {
@@ -19,6 +21,10 @@ pub(crate) struct CrowdMeter {
 impl CrowdMeter {
     pub fn coordinates(&mut self, now: Time, cell: CellId) {
         self.crowd = Some((cell, now));
+    }
+
+    pub fn is_coordinating(&self, now: Time) -> bool {
+        self.crowd.is_some_and(|(_, until)| now < until + LATELY)
     }
 
     pub fn read(&mut self, now: Time, usage: &link::Usage) -> Option<Note> {

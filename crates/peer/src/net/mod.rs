@@ -14,6 +14,7 @@ mod orders;
 mod providers;
 mod rendezvous;
 mod repeats;
+mod sessionless;
 mod slowness;
 
 use std::collections::VecDeque;
@@ -132,6 +133,8 @@ pub(crate) struct Net {
     pub effects: Vec<Effect>,
     pub repeats: repeats::Repeats,
     pub pair_keys: codes::PairKeys,
+    /// The peer whose question is being obeyed, if that may be a replay from a forged address.
+    pub asker: Option<(PeerId, link::Asked)>,
 }
 
 impl Net {
@@ -157,10 +160,11 @@ impl Net {
             LONGEST_PROMPT
         };
         let class = if head.len() + body.len() > longest { class.max(Class::View) } else { class };
+        let is_brief = self.goes_briefly(to, &message, head.len());
         // Among a few, everybody has a place for us in its table, and would only ask.
-        let is_greeting = matches!(message, Message::Overlay(_)) && self.overlay.len() < FEW_REMEMBERED;
+        let is_greeting = matches!(message, Message::Overlay(_)) && self.overlay.len() < FEW_REMEMBERED && !is_brief;
         if is_greeting || message.calls_for_lineage() {
-            self.show_lineage(class, to);
+            self.send_lineage(class, to, is_brief);
         }
         let care = match &message {
             Message::Request(_, CellRequest::Act { .. }) => Care::Twice,
@@ -169,7 +173,11 @@ impl Net {
             Message::Group(_, message) if message.is_handover() => Care::Twice,
             _ => Care::Reliable,
         };
-        self.links.send_with(self.now, to, class, care, head, body);
+        match self.unproven(to) {
+            Some(asked) => self.links.answer(self.now, (to, asked), class, head),
+            None if is_brief => self.send_briefly(to, (class, care), &message, head),
+            None => self.links.send_with(self.now, to, class, care, head, body),
+        }
     }
 
     /// A crowd's snapshot is a megabyte. It takes only what the players leave over, unless they wait for its receiver
@@ -185,12 +193,23 @@ impl Net {
 
     /// Sends our lineage, unless they have it. It arrives ahead of whatever follows in the same class.
     pub fn show_lineage(&mut self, class: Class, to: &Contact) {
+        self.send_lineage(class, to, self.links.prefers_briefly(self.now, to, 1, false));
+    }
+
+    fn send_lineage(&mut self, class: Class, to: &Contact, may_go_briefly: bool) {
         if to.id != self.me.id
             && self.lineages.should_show(to.id)
             && let Some(own) = &self.lineages.own
         {
-            let talk = AdmissionTalk::Lineage(own.chain(), self.lineages.expulsions.digest());
-            self.links.send(self.now, to, class, encode(&Message::Admission(talk)), Blob::default());
+            let message = Message::Admission(AdmissionTalk::Lineage(own.chain(), self.lineages.expulsions.digest()));
+            let head = encode(&message);
+            match self.unproven(to) {
+                Some(asked) => self.links.answer(self.now, (to, asked), class, head),
+                None if may_go_briefly && self.links.prefers_briefly(self.now, to, head.len(), true) => {
+                    self.send_briefly(to, (class, Care::Reliable), &message, head)
+                }
+                None => self.links.send(self.now, to, class, head, Blob::default()),
+            }
         }
     }
 
@@ -230,7 +249,11 @@ impl Net {
         if matches!(message, Message::Feed(..)) && self.links.is_starved(self.now) {
             return;
         }
-        self.links.send_with(self.now, to, Class::Commit, Care::IfEasy, encode(&message), Blob::default());
+        let head = encode(&message);
+        match message.is_brief() && self.links.prefers_briefly(self.now, to, head.len(), !self.is_small_world()) {
+            true => self.send_briefly(to, (Class::Commit, Care::IfEasy), &message, head),
+            false => self.links.send_with(self.now, to, Class::Commit, Care::IfEasy, head, Blob::default()),
+        }
     }
 
     /// Sends one message of events to many, none of whom is this peer.
@@ -531,6 +554,7 @@ impl Net {
             effects,
             repeats: Default::default(),
             pair_keys: Default::default(),
+            asker: None,
         }
     }
 }

@@ -40,6 +40,8 @@ enum Account {
     Backup,
     /// A reserve for the questions and answers of a poll for bans and expulsions.
     Poll,
+    /// An eavesdropper can repeat these, and must not use up the others.
+    Unproven,
     Other,
 }
 
@@ -70,6 +72,10 @@ impl Allowances {
             _ => &[Account::Other],
         };
         accounts.iter().any(|&account| self.charge(now, (from, account), cost))
+    }
+
+    pub fn admit_unproven(&mut self, now: Time, from: PeerId, message: &Message) -> bool {
+        cost_of(message).is_none_or(|cost| self.charge(now, (from, Account::Unproven), cost))
     }
 
     fn charge(&mut self, now: Time, debtor: (PeerId, Account), cost: Duration) -> bool {

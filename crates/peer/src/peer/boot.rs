@@ -94,6 +94,7 @@ impl Peer {
             effects: Vec::new(),
             repeats: Default::default(),
             pair_keys: Default::default(),
+            asker: None,
         };
         // They are on the disk already.
         net.lineages.bans.take_records();

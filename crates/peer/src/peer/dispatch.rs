@@ -77,6 +77,8 @@ impl Peer {
                         None => {}
                     }
                 }
+                link::Output::Question { from, head, asked } => self.on_question(from, &head, asked),
+                link::Output::Met(contact) => admission::heard(net, contact),
                 link::Output::Health { peer, health, firsthand } => {
                     tracing::debug!(?peer, ?health, firsthand, "health");
                     match health {
@@ -166,7 +168,7 @@ impl Peer {
             Message::Overlay(message) => {
                 let hint = message.cell().and_then(|cell| host.hint(&env.net, cell));
                 let elsewhere = message.cell().filter(|_| hint.is_none());
-                let is_trusted = admission::is_trusted(&mut env.net, from);
+                let is_trusted = env.net.asker.is_none() && admission::is_trusted(&mut env.net, from);
                 env.net.overlay.receive_from(env.net.now, from, is_trusted, message, |_| hint);
                 // Its last words would put it back into the table.
                 env.net.is_leaving(from.id).then(|| env.net.overlay.lost(from.id));

@@ -323,7 +323,7 @@ impl Peer {
                 export(to, Export::Notice(TransferNotice::Delivered(Departure { number, epoch }, player)))
             }
             Lie::Reserved { to, player, id } => {
-                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX })
+                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX, is_crowded: false })
             }
             Lie::Moved(player) => {
                 export(tree::home_of(&world, player), Export::Notice(TransferNotice::Moved(player, far(cell))))

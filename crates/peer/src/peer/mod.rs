@@ -19,6 +19,7 @@ mod moderation;
 mod orders;
 mod outlook;
 mod overview;
+mod questions;
 mod screening;
 mod signing;
 mod staff;

@@ -34,6 +34,12 @@ impl Player {
             Answer::Ahead(to, hint)
                 if self.cell() == Some(cell) && self.actions.is_bound_for(&env.net.world, cell, to) =>
             {
+                // The source hears first of a handover there.
+                if env.routes.hint(to).is_none_or(|known| known.epoch < hint.epoch)
+                    && env.routes.tellers.may_add(&env.net, from.id, hint.coordinator.iter())
+                {
+                    super::crossing::call_ahead(env, hint.coordinator);
+                }
                 if env.routes.vouched(now, to).is_none() {
                     env.routes.vouch(&mut env.net, to, from.id, hint);
                 }

@@ -27,21 +27,28 @@ impl Surroundings {
     pub fn approach(&self, env: &mut Env, from: CellId, to: CellId, id: ActionId) {
         let told = self.0.iter().find(|(cell, _)| *cell == to).map(|&(_, coordinator)| coordinator);
         let Some(coordinator) = told.or(env.routes.coordinator(to)) else {
-            // The search ends with a call to the coordinator, who would otherwise call only once it has the offer.
             return env.routes.search(&mut env.net, to);
         };
         let followers = followers_at_hand(env, to, coordinator.id);
         let tell = followers.as_ref().and(env.routes.coordinator(from)).map(|it| it.id);
         let approach = Message::Request(to, CellRequest::Approach { from, id, tell });
+        call_ahead(env, Some(coordinator));
         env.net.send(&coordinator, approach.clone());
         followers.iter().flatten().for_each(|follower| env.net.send_if_easy(follower, approach.clone()));
     }
 }
 
-/// Those of a cell to whom a session is open, as after a recent stay, if they and the coordinator are a majority.
+/// The coordinator of a cell that the player is bound for would call only once it has the offer, and a crowd's not at all.
+pub(super) fn call_ahead(env: &mut Env, coordinator: Option<Contact>) {
+    if let Some(coordinator) = coordinator.filter(|it| !env.net.links.is_warm(env.net.now, it.id)) {
+        env.net.check(coordinator);
+    }
+}
+
+/// Those of a cell who need no handshake, as after a recent stay, if they and the coordinator are a majority.
 fn followers_at_hand(env: &Env, cell: CellId, coordinator: PeerId) -> Option<Vec<Contact>> {
     let (net, hint) = (&env.net, env.routes.vouched(env.net.now, cell)?);
-    let is_at_hand = |it: &Contact| it.id != coordinator && (it.id == net.me.id || net.links.is_warm(net.now, it.id));
+    let is_at_hand = |it: &Contact| it.id != coordinator && net.contact_at_hand(it.id).is_some();
     let followers = Vec::from_iter(hint.voters.iter().copied().filter(is_at_hand));
     (followers.len() + 1 >= hint.majority()).then_some(followers)
 }

@@ -88,11 +88,12 @@ impl Beginning {
     /// It has come by a public link, whose maker is nothing to it. The peers that its lookups have met are a sample of all.
     pub fn among_strangers(&mut self, env: &mut Env, introduced: &[Contact]) {
         let net = &mut env.net;
-        let timed = net.lineages.known().filter_map(|it| Some((net.links.rtt(it.peer())?, it.peer())));
+        let timed = net.lineages.known().filter_map(|it| Some((net.links.rough_rtt(it.peer())?, it.peer())));
         let mut near = Vec::from_iter(timed.filter(|&(rtt, peer)| rtt <= NEAR && net.lineages.is_admitted(peer)));
         near.sort_unstable();
-        let met = near.into_iter().filter_map(|(_, peer)| net.links.contact(peer)).take(ASKED);
-        let unmet = introduced.iter().take(INTRODUCED).filter(|it| net.links.rtt(it.id).is_none());
+        let met =
+            near.into_iter().filter_map(|(_, peer)| net.links.contact(peer).or(net.contact_at_hand(peer))).take(ASKED);
+        let unmet = introduced.iter().take(INTRODUCED).filter(|it| net.links.rough_rtt(it.id).is_none());
         // One who is near needs no longer for a handshake and an answer.
         let unmet = unmet.map(|&it| (it, 2 * NEAR));
         let asked = Vec::from_iter(met.map(|it| (it, PATIENCE)).chain(unmet));

@@ -209,7 +209,7 @@ impl Routes {
         match self.coordinator(cell) {
             Some(coordinator) if trusted && net.standing(coordinator.id) == Standing::Up => {}
             coordinator if self.may_search(net, cell) => {
-                coordinator.inspect(|&coordinator| net.check(coordinator));
+                coordinator.inspect(|&coordinator| net.check_coordinator(coordinator));
                 self.open_search(net, cell, true, 0);
             }
             _ => self.probe(net, cell),
@@ -219,7 +219,7 @@ impl Routes {
     /// The coordinator's answer is overdue, perhaps because the way to it is cut.
     pub fn probe(&self, net: &mut Net, cell: CellId) {
         if self.crowd.as_ref().is_none_or(|crowd| !crowd.would_bury(net.now, cell)) {
-            self.coordinator(cell).inspect(|&coordinator| net.check(coordinator));
+            self.coordinator(cell).inspect(|&coordinator| net.check_coordinator(coordinator));
         }
     }
 

@@ -10,7 +10,7 @@ use stage::PeerNo;
 use wire::Packet;
 
 use crate::invitations::home;
-use crate::telling::{Journey, Telling, is_saved, secs};
+use crate::telling::{Journey, Telling, secs};
 use crate::transfers::back_from_the_destination;
 
 /// Less than any message of a crossing waits to be repeated.
@@ -110,12 +110,13 @@ fn the_destinations_voters_call_the_traveller_before_its_avatar_comes() {
 }
 
 #[test]
-fn the_voters_of_a_cell_that_is_lived_in_call_the_coordinator_that_a_player_leaves_for() {
-    let (mut sim, Journey { traveller, from, to, crossing, .. }) = first_journey();
-    let coordinator = sim.coordinator(to).unwrap();
-    let callers = lose(&mut sim, "CellMessage Deliver", coordinator);
-    assert!(is_saved(sim.act(traveller, crossing)));
-    assert!(sim.voters(from).iter().filter(|it| callers.lock().unwrap().contains(it)).count() >= 3);
+fn the_sources_voters_send_their_signatures_to_a_coordinator_that_they_have_not_called_ahead() {
+    let (mut sim, Journey { traveller, to, crossing, .. }) = first_journey();
+    sim.intercept(
+        |_, _, _, it| if peer::hostile::has_a_whole_certificate(&it.head) { Verdict::Drop } else { Verdict::Pass },
+    );
+    sim.send(traveller, crossing);
+    assert!(sim.run_until(AT_ONCE, |sim| sim.cell_of(traveller) == Some(to)));
 }
 
 #[test]

@@ -69,9 +69,7 @@ impl Replica {
             && !group.is_halted()
             && !group.is_suspended()
             && net.condition() == Condition::Well;
-        let open = || net.links.contact(asker).filter(|_| net.links.is_warm(net.now, asker));
-        let asker = if asker == net.me.id { Some(net.me) } else { open() };
-        if let Some(asker) = asker.filter(|_| is_fit) {
+        if let Some(asker) = net.contact_at_hand(asker).filter(|_| is_fit) {
             say_fit(env, group, self.cell, (source, asker), (player, id), None);
         }
     }

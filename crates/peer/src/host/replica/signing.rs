@@ -33,17 +33,9 @@ impl Replica {
             SigningTalk::Signed(subject, attestation) if self.is_coordinating_awake() => {
                 self.coordinate(env, |it, desk| it.on_signed(desk, from.id, subject, *attestation));
             }
-            SigningTalk::Dial(peer)
-                if is_coordinator && env.routes.tellers.may_add(&env.net, from.id, [&peer].into_iter()) =>
-            {
-                if !env.net.links.is_warm(env.net.now, peer.id) && !env.net.is_backed_up() {
-                    env.net.check(peer);
-                }
-            }
             SigningTalk::Signed(subject, attestation) => {
                 self.on_signed_for_courier(env, from.id, subject, *attestation)
             }
-            SigningTalk::Dial(_) => {}
         }
     }
 
@@ -91,8 +83,7 @@ impl Replica {
         let unsigned = ExportCertificate::for_voters_of(self.group.config());
         let attestation = Box::new(unsigned.attest(&net.identity, subject, receipt));
         // A handshake would take longer than the way through our coordinator.
-        let open = |peer| net.links.contact(peer).filter(|_| net.links.is_warm(net.now, peer));
-        if let Some(receiver) = request.tell.and_then(|it| if it == net.me.id { Some(net.me) } else { open(it) }) {
+        if let Some(receiver) = request.tell.and_then(|it| net.without_a_handshake(it)) {
             let hint = Hint::default();
             let body = CellMessage::Attested(subject, attestation.clone());
             net.send_if_easy(
