@@ -129,7 +129,7 @@ impl Links {
     }
 
     fn arrive(&mut self, now: Time, Arrival { from, path, is_first, is_validated, echo, packets }: Arrival) {
-        if self.uplink.hear(now) {
+        if self.uplink.hear(now, is_first) {
             self.probe_soon(now);
             self.review_uplink(now);
         }

@@ -28,7 +28,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_RETRY_URGENT: Duration = Duration::from_secs(2);
 /// A peer that has lost more partners than a small world has is most likely cut off, and any one of them will show when that
 /// ends. So for each further one, it may wait this much longer before it dials the same one again.
-const MANY_LOST: usize = 12;
+pub(crate) const MANY_LOST: usize = 12;
 const RETRY_PER_LOST: Duration = Duration::from_secs(1);
 /// A forwarder works, so there is less hurry, and some pairs never meet.
 const MAX_RETRY: Duration = Duration::from_secs(20);

@@ -75,6 +75,8 @@ pub struct Uplink {
     drained_at: Time,
     /// With when it began, or was last judged.
     silence: (Silence, Time),
+    /// Of many partners, as of the last review.
+    pub has_lost_most: bool,
     /// How long packets have lately had to wait in the router, behind our own and behind others'.
     pub own_delay: Peak,
     pub foreign_delay: Peak,
@@ -147,6 +149,7 @@ impl Uplink {
             proven: (0, Time(0)),
             drained_at: Time(0),
             silence: (Silence::Harmless, now),
+            has_lost_most: false,
             own_delay: Peak::default(),
             foreign_delay: Peak::default(),
             backlog: Peak::default(),
@@ -292,7 +295,11 @@ impl Uplink {
     }
 
     /// A session has brought something. Returns whether the estimate had been cut for want of that.
-    pub fn hear(&mut self, now: Time) -> bool {
+    pub fn hear(&mut self, now: Time, has_just_opened: bool) -> bool {
+        // An open session bears a queue that no handshake does.
+        if self.has_lost_most && !has_just_opened {
+            return false;
+        }
         matches!(std::mem::replace(&mut self.silence, (Silence::Harmless, now)).0, Silence::Cut | Silence::Deep)
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use wire::{PeerId, Reach, Time};
 
+use crate::paths::MANY_LOST;
 use crate::table::Slot;
 use crate::transport::Echo;
 use crate::uplink::Sample;
@@ -169,6 +170,8 @@ impl Links {
 
     /// Must follow a change of the estimate. Bad news is told at once, and good news waits for the next ping.
     pub(crate) fn review_uplink(&mut self, now: Time) {
+        let lost = self.liveness.partners.iter().filter(|&&slot| self.table[slot].is_doubted()).count();
+        self.uplink.has_lost_most = lost >= MANY_LOST && 4 * lost > 3 * self.liveness.partners.len();
         self.transport.scheduler.pace = self.uplink.pace(now);
         let Self { line, uplink, .. } = self;
         let own_ms = millis(uplink.own_delay.get(now).max(uplink.backlog.get(now)));

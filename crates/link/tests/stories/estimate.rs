@@ -170,6 +170,20 @@ fn a_peer_whose_line_comes_back_slower_does_not_keep_it_full_with_handshakes() {
     }
 }
 
+/// The one partner that got through used to keep the estimate from being cut, on about one seed in four.
+#[test]
+fn nor_if_a_few_of_its_sessions_have_opened() {
+    for seed in 1..=8 {
+        let mut net = Net::settled(25, seed);
+        (net.nodes[0].kbit, net.nodes[0].queue) = (250, ms(4096));
+        (1..25).for_each(|n| net.cut(0, n));
+        net.run(ms(25_000));
+        net.cuts.clear();
+        net.run(ms(40_000));
+        assert!((1..25).all(|n| net.health(0, n) == Health::Up), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_peer_whose_partners_are_all_away_keeps_its_estimate() {
     let mut net = Net::settled(25, 1);
