@@ -157,6 +157,11 @@ fn a_successor_that_is_founded_without_some_friends_lacks_only_what_its_founder_
 }
 
 #[test]
+fn rushes_among_strangers_keep_the_promises() {
+    assert_all_pass(Twist::Rush, 2, 0);
+}
+
+#[test]
 fn every_scenario_that_once_failed_passes() {
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed")).unwrap();
     let failures = Mutex::new(Vec::new());

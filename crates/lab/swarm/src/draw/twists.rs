@@ -32,12 +32,14 @@ pub enum Twist {
     EarlierRules,
     /// Successors that are founded among the faults, without some friends.
     Successors,
+    /// A rush among strangers, as one of the faults strikes.
+    Rush,
 }
 
 impl Twist {
-    pub const ALL: [Self; 8] = {
+    pub const ALL: [Self; 9] = {
         use Twist::*;
-        [Moderation, Sleepers, FarVoter, ManyCells, BusyCell, Races, EarlierRules, Successors]
+        [Moderation, Sleepers, FarVoter, ManyCells, BusyCell, Races, EarlierRules, Successors, Rush]
     };
 
     /// The seed that lays this twist over a `plain` one.
@@ -62,6 +64,7 @@ impl Dice {
             Twist::Races => self.add_races(scenario),
             Twist::EarlierRules => self.add_earlier_rules(scenario),
             Twist::Successors => self.add_successors(scenario),
+            Twist::Rush => self.add_rush(scenario),
         }
         scenario.events.sort_by_key(|event| event.at);
     }
@@ -128,6 +131,32 @@ impl Dice {
         scenario
             .events
             .extend([once(start, Some(burst), painters), once(start + gathering, None, Kind::Degrade { who, to })]);
+    }
+
+    /// The world grows and its cells do not, so that few peers have a session with each other.
+    fn add_rush(&mut self, scenario: &mut Scenario) {
+        let cells = f64::from(scenario.cells());
+        scenario.events.retain(|event| !matches!(event.kind, Kind::Crowd { .. }));
+        (scenario.week, scenario.peers.online, scenario.players.actions_per_s) = (None, self.0.u32(130..=180), 0.2);
+        scenario.world.cells_per_peer = cells.max(60.0) / f64::from(scenario.peers.online);
+        for event in &mut scenario.events {
+            let aim = event.kind.who_mut().and_then(|who| who.cell.as_mut());
+            if let Some(aim) = aim.filter(|aim| **aim == CellChoice::Popular(1)) {
+                *aim = CellChoice::Crowd;
+            }
+        }
+        let (over, lasts) = (self.span(2_000..=5_000), self.span(8_000..=20_000));
+        let fault = self.0.choice(&scenario.events).map_or(Duration::ZERO, |event| event.at.0);
+        let start = fault.saturating_sub(self.span(0..=6_000).0);
+        scenario.duration.0 = scenario.duration.0.max(start + lasts.0 + Duration::from_secs(5));
+        let rush = Kind::Crowd {
+            players: self.0.u32(50..=80),
+            over,
+            actions_per_s: Some(0.5),
+            host_uplink_mbit: self.one_of(&[None, Some(2.0)]),
+            home_within: self.one_of(&[None, Some(Span::secs(3))]),
+        };
+        scenario.events.push(once(start, Some(lasts), rush));
     }
 
     fn add_many_cells(&mut self, scenario: &mut Scenario) {
