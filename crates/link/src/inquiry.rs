@@ -26,7 +26,7 @@ const ROUNDS: [usize; 4] = [3, 0, 6, 3];
 /// The same where we know nobody else who knows it. Each forwarder has to dial it, and if it is silent because too many
 /// are dialling it already, twelve more for each of them keep it so.
 const ROUNDS_FOR_A_STRANGER: [usize; 4] = [1, 0, 1, 1];
-/// The same where we have had to dial, and know of no router in the way. A first miss is then mostly distance or a queue.
+/// The same where it has lately answered without a session. A first miss is then mostly a queue of handshakes.
 const ROUNDS_FOR_A_DIAL: [usize; 4] = [0, 1, 0, 2];
 /// The least time between rounds. Closer pings would be lost to one and the same burst.
 const MIN_GAP: Duration = Duration::from_millis(60);
@@ -177,7 +177,7 @@ impl Links {
         let is_router_full = self.queue(now) > FULL_ROUTER;
         let is_unsent = self.transport.is_undialled(self.table[slot].id());
         let is_introduced = self.transport.is_introduced(now, self.table[slot].id());
-        let is_open = !self.table[slot].is_hidden() && !self.table[slot].is_partner();
+        let is_in_reach = self.met_briefly(now, self.table[slot].id()).is_some_and(|it| it.via.is_none());
         let Watch::Asking(inquiry) = &mut self.table[slot].watch else { return };
         if is_unsent {
             return inquiry.next = now + patience;
@@ -197,7 +197,7 @@ impl Links {
             (patience, 0)
         } else if inquiry.is_seconded && inquiry.rounds > 0 && !inquiry.is_cold && !inquiry.met_full_router {
             return self.convict(now, slot);
-        } else if let Some(&probes) = if inquiry.is_cold && is_open {
+        } else if let Some(&probes) = if inquiry.is_cold && is_in_reach {
             ROUNDS_FOR_A_DIAL
         } else if inquiry.acquaintances.is_empty() && inquiry.rounds > 0 || inquiry.is_cold {
             ROUNDS_FOR_A_STRANGER

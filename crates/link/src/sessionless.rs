@@ -81,6 +81,7 @@ impl Links {
     }
 
     pub(crate) fn take_news_of_exchanges(&mut self, now: Time) {
+        let mut scouted = None;
         for news in std::mem::take(&mut self.transport.exchanges.news) {
             if let News::Message(from, head) | News::Question(from, head, _) = &news {
                 self.transport.trace.note(|| Traced::Delivered { from: from.id, head: head.clone() });
@@ -91,7 +92,16 @@ impl Links {
                 }
                 News::Question(from, head, asked) => self.outputs.push_back(Output::Question { from, head, asked }),
                 News::Proven(contact) => self.outputs.push_back(Output::Met(contact)),
-                News::Undelivered(to, Errand { class, head, .. }) => self.send(now, &to, class, head, Blob::default()),
+                News::Undelivered(to, Errand { class, head, .. }) => {
+                    self.send(now, &to, class, head, Blob::default());
+                    // The two tries were the first misses. A lookup can ask somebody else.
+                    if class != Class::Lookup
+                        && scouted.replace(to.id) != Some(to.id)
+                        && let Some(slot) = self.table.find(to.id).filter(|&slot| self.table[slot].is_cold(now))
+                    {
+                        self.probe_indirectly(now, slot, 1);
+                    }
+                }
             }
         }
     }

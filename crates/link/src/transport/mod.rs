@@ -280,11 +280,14 @@ impl Transport {
     }
 
     fn dial_as(&mut self, now: Time, to: &Contact, is_scout: bool) -> Option<SessionId> {
+        let mut scouting = None;
         while let Some(&id) = self.peers.get(&to.id).and_then(|sessions| sessions.last()) {
             let session = &self.sessions[&id];
             match &session.stage {
                 Stage::Open(cipher) if now - session.heard >= IDLE || cipher.is_spent() => _ = self.forget(id),
                 Stage::Open(_) => return Some(id),
+                // A busy peer would ignore it.
+                Stage::Handshake(how) if how.is_scout && !is_scout => scouting = self.forget(id),
                 Stage::Handshake(_) => return Some(self.try_contact(now, id, to)),
                 Stage::Refused(_) => {
                     let addrs = [to.addr].into_iter().chain(to.alt.map(|alt| alt.get()));
@@ -296,6 +299,9 @@ impl Transport {
         let to = &self.orient(*to);
         let how = Handshake { is_scout, ..Handshake::new(vec![Path::Direct(to.addr)], to.via.is_some()) };
         let id = self.new_dial(now, to, how)?;
+        if let Some(scouting) = scouting {
+            self.session(id).inherit(*scouting);
+        }
         self.try_contact(now, id, to);
         self.enqueue_dial(now, id);
         Some(id)

@@ -17,6 +17,7 @@ mod cuts;
 mod drafts;
 mod early;
 mod exports;
+mod homes;
 mod imports;
 mod invites;
 mod mail;
@@ -168,6 +169,7 @@ pub(crate) struct Coordinator {
     /// The latest, to know a repeat by.
     snapshot_requests: Vec<(PeerId, Tag)>,
     neighbours: Neighbours,
+    sought_homes: homes::SoughtHomes,
     committed_at: Option<Time>,
     /// When an entry last made a chunk.
     pub sealed_at: Option<Time>,
@@ -212,6 +214,7 @@ impl Coordinator {
             questions: Vec::new(),
             snapshot_requests: Vec::new(),
             neighbours: Neighbours::new(now),
+            sought_homes: Default::default(),
             committed_at: None,
             sealed_at: None,
             applicants: Queue::new(now),
@@ -275,9 +278,11 @@ impl Coordinator {
             CellRequest::Mail(_, it, _) if desk.env.game.check_length(&it.mail.action, true).is_err() => {}
             CellRequest::Act { login, key, sequence, action, is_astray, is_repeat, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
-                if let Some(way) = way.filter(|_| fresh && desk.state.session(from.id).is_some())
+                if let Some(way) = way.filter(|_| desk.state.session(from.id).is_some())
                     && let Some(Ok(to)) = desk.state.game.destination(from.id, &action)
                     && desk.env.routes.vouched(now, to).is_none()
+                    // The copy that a standby has held brought no way.
+                    && (fresh || desk.env.routes.coordinator(to).is_none())
                 {
                     desk.env.routes.learn(&mut desk.env.net, to, from, way.into_hearsay());
                 }

@@ -110,10 +110,11 @@ impl Coordinator {
         }
         if hint.voters.is_empty() {
             // The inviter has had us look for it, with a whole routing table.
-            desk.env.routes.give_directions(net, home, &player);
+            self.await_home(desk, home, Some(player));
         } else {
             desk.env.routes.follow(net, home, player, hint);
         }
+        let net = &desk.env.net;
         let has_room = self.audience.len() < desk.state.game.present_count() + MAX_EXPECTED;
         if has_room && !self.audience.is_swamped(net) && !self.audience.is_enrolled(player.id) {
             self.enrol(desk, player, vitals, None);
@@ -122,10 +123,11 @@ impl Coordinator {
     }
 
     /// The handshake with the newcomer's home, and its witnesses, then overlap the newcomer's admission.
-    pub(super) fn on_invited(&self, desk: &mut Desk, inviter: Contact, home: CellId) {
+    pub(super) fn on_invited(&mut self, desk: &mut Desk, inviter: Contact, home: CellId) {
         let net = &mut desk.env.net;
         if desk.state.game.is_present(inviter.id) && net.world.contains(home) && !self.budget.is_swamped(net) {
             desk.env.routes.warm(net, home);
+            self.await_home(desk, home, None);
         }
     }
 

@@ -166,6 +166,7 @@ impl Coordinator {
         }
         self.hurry_outbox(desk, cell);
         self.on_neighbour_routed(desk, cell);
+        self.on_home_routed(desk, cell);
     }
 
     pub(super) fn on_cell_message(

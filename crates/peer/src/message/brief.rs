@@ -8,7 +8,7 @@ impl Message {
         matches!(
             self,
             Self::Overlay(overlay::Message::Query { .. } | overlay::Message::Addresses { .. })
-                | Self::Route(_, RouteTalk::Where { .. })
+                | Self::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou { .. })
                 | Self::Feed(_, FeedTalk::Receipt(..))
                 | Self::Request(_, CellRequest::FromCell { body: CellMessage::Attested(..), .. })
         )
@@ -28,6 +28,9 @@ impl Message {
                     | RouteTalk::WhereAreYou { .. }
             ),
             Self::Overlay(_) | Self::Answer(_, Answer::Beside(_)) | Self::Feed(_, FeedTalk::Receipt(..)) => true,
+            // A few parents hear from the whole world.
+            Self::Request(_, CellRequest::CreateChild(..) | CellRequest::IsBorn(_)) => true,
+            Self::Answer(_, Answer::Born(..) | Answer::Unborn(_)) => true,
             // To a follower.
             Self::Request(_, CellRequest::Approach { tell: Some(_), .. }) => true,
             // What any new acquaintance is told.

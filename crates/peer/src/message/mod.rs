@@ -213,6 +213,10 @@ impl Message {
                 matches!(body, CellMessage::Offer { .. } | CellMessage::Reserved { .. } | CellMessage::Deliver(..))
             }
             Self::Answer(_, Answer::SessionReply(reply)) => reply.asked == 0,
+            // A newcomer's first crossing is from its home.
+            Self::Request(_, CellRequest::Enter(entrance)) => entrance.start.is_some(),
+            Self::Request(_, CellRequest::Apply(_) | CellRequest::Expect { .. }) => true,
+            Self::Answer(_, Answer::Admission(Ok(_))) => true,
             _ => false,
         }
     }

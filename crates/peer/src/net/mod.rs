@@ -176,7 +176,10 @@ impl Net {
         match self.unproven(to) {
             Some(asked) => self.links.answer(self.now, (to, asked), class, head),
             None if is_brief => self.send_briefly(to, (class, care), &message, head),
-            None => self.links.send_with(self.now, to, class, care, head, body),
+            None => {
+                self.ask_ahead_of_a_dial(to, class, &message, &head);
+                self.links.send_with(self.now, to, class, care, head, body)
+            }
         }
     }
 

@@ -13,6 +13,8 @@ const WRAPPING: usize = 160;
 const CONTACT_BYTES: usize = 41;
 /// Of a hundred peers in ordinary homes.
 const USUALLY_HIDDEN: usize = 75;
+/// An invite that names fewer is to a world of a few friends. None names more.
+const FEW_INVITING: usize = 5;
 
 impl Net {
     /// Whether this message of `len` bytes goes without a session. Among few, all sessions are open anyway, and the overlay's
@@ -36,6 +38,19 @@ impl Net {
             false => Brief::Statement,
         };
         self.links.send_briefly(self.now, to, how, brief, head);
+    }
+
+    /// A newcomer cannot tell yet whether it is among strangers, so it dials those whom its invite names. A copy of a question that
+    /// it waits for goes ahead.
+    pub(super) fn ask_ahead_of_a_dial(&mut self, to: &Contact, class: Class, message: &Message, head: &Bytes) {
+        let is_new = self.lineages.own.is_none() && self.overlay.len() >= FEW_INVITING;
+        if is_new
+            && message.is_question()
+            && self.answer_len(message) > 0
+            && self.links.prefers_briefly(self.now, to, head.len(), true)
+        {
+            self.send_briefly(to, (class, Care::IfEasy), message, head.clone());
+        }
     }
 
     /// Probes a cell's coordinator that ought to have answered. Without a session there is no need: what it does not acknowledge
@@ -71,6 +86,7 @@ impl Net {
                 2 * WRAPPING + lineage() + contacts(GROUP_SIZE + 1)
             }
             Message::Route(_, RouteTalk::Where { .. }) => WRAPPING + contacts(1),
+            Message::Route(_, RouteTalk::WhereAreYou { .. }) => 2 * (WRAPPING + contacts(GROUP_SIZE + 1)) + lineage(),
             Message::Overlay(query) if self.overlay.is_awaited(query) => {
                 WRAPPING + contacts(overlay::MAX_CONTACTS) + query.cell().map_or(0, |_| WRAPPING + lineage())
             }

@@ -54,6 +54,7 @@ impl Peer {
             && !routes.give_directions(net, cell, &newcomer)
             && cell == tree::home_of(&net.world, net.me.id)
             && greeter.waiting.len() < MAX_WAITING
+            && net.asker.is_none()
         {
             greeter.waiting.push(newcomer);
             routes.warm(net, cell);

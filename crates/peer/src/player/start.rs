@@ -127,6 +127,15 @@ impl Beginning {
         self.seek_birth(env);
     }
 
+    /// Whether a session with this cell's coordinator will be needed. The handshake can overlap the admission.
+    pub fn leads_through(&self, cell: CellId) -> bool {
+        let is_first_cell = match self.stage {
+            Stage::Checking(checked, ..) => checked == cell,
+            _ => self.start.cell == cell && self.start.beside.is_some(),
+        };
+        !self.admission.is_queued() && (cell == self.home || is_first_cell)
+    }
+
     pub fn is_checking(&self) -> bool {
         matches!(self.stage, Stage::Checking(..))
     }

@@ -12,7 +12,11 @@ const WORLD: &str = "warmup = '10s'\nduration = '20s'\nsettle = '15s'\nworld = {
 const CROWD: &str = "[[event]]\nat = '1s'\nkind = 'crowd'\nplayers = 45\nover = '4s'\nfor = '6s'\n";
 
 fn world(keys: &str) -> Sim {
-    let scenario = Scenario::parse(&format!("{WORLD}{keys}"), Overrides::default()).unwrap();
+    world_of(&format!("{WORLD}{keys}"))
+}
+
+fn world_of(text: &str) -> Sim {
+    let scenario = Scenario::parse(text, Overrides::default()).unwrap();
     let setup = judging::setup(&scenario, "story", judge::Mode::Sim, String::new());
     Sim::new(&scenario, setup, Options { model_quic: Some(true), ..Options::default() }).unwrap()
 }
@@ -39,6 +43,33 @@ fn a_crowds_coordinator_is_metered_and_its_players_all_sail_home_in_time() {
     assert!((40.0..=100.0).contains(&figure("crowd_host_sessions")), "{}", figure("crowd_host_sessions"));
     assert!(figure("handshakes_per_arrival") < 3.0);
     assert_eq!(figure("crossings_refused"), 0.0);
+}
+
+#[test]
+fn an_arrival_from_among_strangers_costs_the_coordinator_little_more_than_its_own_handshake() {
+    for routers in ["[[1, 'open']]", "[[0.25, 'open'], [0.6, 'cone'], [0.15, 'symmetric']]"] {
+        let keys = format!(
+            "warmup = '20s'\nduration = '12s'\nsettle = '5s'\nworld = {{ cells_per_peer = 0.5, cell_kb = 20 }}\n\
+             churn.median_session = 'never'\nplayers.actions_per_s = 0.1\npeers = {{ online = 300, nat = {routers} }}\n\
+             [[event]]\nat = '1s'\nkind = 'crowd'\nplayers = 80\nover = '4s'\nfor = '9s'\n"
+        );
+        let mut sim = world_of(&keys);
+        let cell = *sim.population().popularity().ranked().last().unwrap();
+        sim.run_to(Time(0) + secs(21));
+        // The report's figure also counts a former coordinator that has become the standby, and calls every player for that.
+        let mut handshakes = 0;
+        for _ in 0..80 {
+            let coordinator = sim.coordinator(cell);
+            let begun =
+                |sim: &Sim| coordinator.and_then(|it| sim.peer(it)).map_or(0, |it| it.usage().dials + it.usage().calls);
+            let before = begun(&sim);
+            sim.run_for(secs(1) / 10);
+            handshakes += begun(&sim) - before;
+        }
+        let arrivals = sim.peers().filter(|&peer| sim.cell_of(peer) == Some(cell)).count() as u64;
+        assert!(arrivals >= 80 && 2 * handshakes <= 3 * arrivals, "{routers}: {handshakes} for {arrivals}");
+        assert_eq!(report(sim).figure("crossings_refused"), Some(0.0));
+    }
 }
 
 #[test]

@@ -171,7 +171,8 @@ impl Exchange {
 
     /// For a message that it [has room for](Self::has_room_for). One that is still on its way is not sent again.
     pub fn queue(&mut self, now: Time, errand: Errand) {
-        if errand.is_spare && errand.head.len() <= LONGEST_PIECE && self.may_send(&errand) {
+        let draws_no_answer = errand.answer_len.is_none_or(|len| len == 0);
+        if errand.is_spare && draws_no_answer && errand.head.len() <= LONGEST_PIECE && self.may_send(&errand) {
             self.spares.extend((self.spares.len() < MAX_SPARES).then_some(errand));
         } else if self.outbox.iter().all(|it| it.errand.head != errand.head) {
             self.end += errand.head.len().div_ceil(LONGEST_PIECE) as u8;
