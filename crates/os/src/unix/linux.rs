@@ -11,6 +11,7 @@ pub const ALLOW_FRAGMENTS: [(i32, i32, i32); 3] = [
     (libc::IPPROTO_IPV6, libc::IPV6_DONTFRAG, 0),
 ];
 
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
 use rustix::time::{ClockId, clock_gettime};
 
 /// `syncfs` is one flush for any number of files, but waits for all that other programs have written too, which beside a
@@ -43,8 +44,14 @@ fn open_a_small_tree(dir: &Path) -> Option<Vec<File>> {
 
 /// The standard library does not ask where it is built for musl.
 pub fn made_at(file: &Path) -> Option<std::time::SystemTime> {
-    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-    let about = statx(CWD, file, AtFlags::empty(), StatxFlags::BTIME).ok()?;
+    birth_in(statx(CWD, file, AtFlags::empty(), StatxFlags::BTIME).ok()?)
+}
+
+pub fn open_file_made_at(file: &File) -> Option<std::time::SystemTime> {
+    birth_in(statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::BTIME).ok()?)
+}
+
+fn birth_in(about: Statx) -> Option<std::time::SystemTime> {
     let since = Duration::new(about.stx_btime.tv_sec.try_into().ok()?, about.stx_btime.tv_nsec);
     std::time::UNIX_EPOCH.checked_add(since).filter(|_| about.stx_mask & StatxFlags::BTIME.bits() != 0)
 }
@@ -79,6 +86,31 @@ pub fn time_suspended() -> Duration {
 
 pub fn default_gateway() -> Option<Ipv4Addr> {
     gateway_in(&std::fs::read_to_string("/proc/net/route").ok()?)
+}
+
+/// The addresses that its network cards were made with. The board's own id is only for root.
+pub fn hardware() -> Vec<String> {
+    cards_in(Path::new("/sys/class/net"))
+}
+
+fn cards_in(interfaces: &Path) -> Vec<String> {
+    let read = |file: PathBuf| Some(std::fs::read_to_string(file).ok()?.trim().to_owned());
+    let is_permanent_card =
+        |it: &PathBuf| it.join("device").exists() && read(it.join("addr_assign_type")).is_some_and(|it| it == "0");
+    let all = std::fs::read_dir(interfaces).into_iter().flatten().flatten().map(|it| it.path());
+    all.filter(is_permanent_card).filter_map(|it| read(it.join("address"))).filter(|it| !it.is_empty()).collect()
+}
+
+#[test]
+fn neither_a_virtual_interface_nor_a_random_address_is_hardware() {
+    let root = tempfile::tempdir().unwrap();
+    for (name, is_card, assignment) in [("eth0", true, "0\n"), ("veth0", false, "0\n"), ("wlan0", true, "3\n")] {
+        let interface = root.path().join(name);
+        std::fs::create_dir_all(interface.join(if is_card { "device" } else { "queues" })).unwrap();
+        std::fs::write(interface.join("addr_assign_type"), assignment).unwrap();
+        std::fs::write(interface.join("address"), format!("of {name}\n")).unwrap();
+    }
+    assert_eq!(cards_in(root.path()), ["of eth0"]);
 }
 
 /// Reads the kernel's table, which lists the preferred route first and spells an address as a native number in hex.

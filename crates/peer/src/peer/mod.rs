@@ -2,6 +2,7 @@
 
 mod allowance;
 mod boot;
+mod bundles;
 mod chores;
 mod clients;
 mod dispatch;
@@ -100,6 +101,7 @@ pub struct Peer {
     rounds: u32,
     saved_contacts: usize,
     saved_addresses: usize,
+    saved: chores::Saved,
     /// As the disk has it.
     was_hidden: bool,
     /// See [`Self::only_visit`].
@@ -189,10 +191,16 @@ impl Peer {
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
-            Input::ClientCame(client) => self.greet(client),
+            Input::GamePanicked(fault) => {
+                self.env.report_fault(fault.cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault)
+            }
+            Input::ClientCame(client) => {
+                self.player.on_client(client);
+                self.greet(client);
+            }
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => {
-                self.player.forget(client);
+                self.player.forget(now, client);
                 self.inquiries.forget(client);
             }
             Input::Listening(addr) => {
@@ -281,7 +289,7 @@ impl Peer {
         parts
             .into_iter()
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
-            .chain([self.overviews.wake(), self.signer.wake(), self.filer.wake()])
+            .chain([net.bundles.wake(), self.overviews.wake(), self.signer.wake(), self.filer.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .chain(self.status_askers.iter().map(|asker| asker.due))

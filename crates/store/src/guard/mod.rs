@@ -6,8 +6,10 @@
 //! | [`CounterFile`] | on disk, outside the folder | old | it is lost, or restored with the folder |
 //! | [`anchor`] | in the folder | a copy | the whole disk is rolled back |
 //! | [`last_commit`] | in the folder | a copy, however recent | the same |
+//! | [`Hardware`] | in the log | in another machine | the clone has the same, or none is known |
 
 mod anchor;
+mod hardware;
 mod last_commit;
 mod outside;
 #[cfg(all(test, unix))]
@@ -20,6 +22,7 @@ use std::time::{Duration, Instant};
 
 use anchor::Finding;
 pub(crate) use anchor::{Anchor, notice_a_move};
+pub use hardware::Hardware;
 use last_commit::Sign;
 pub use outside::{CounterFile, MarkFile, Marks};
 use peer::{Counter, Edit, Guard, Key, Mark, stored};
@@ -34,6 +37,7 @@ const RENEW_ANCHOR: Duration = Duration::from_secs(5);
 pub struct Outside {
     pub mark: Option<MarkFile>,
     pub counter: Option<CounterFile>,
+    pub hardware: Hardware,
 }
 
 /// Keeps all the witnesses in step with a running peer's log.
@@ -48,6 +52,7 @@ pub(crate) struct RollbackGuard {
     next: Option<Anchor>,
     /// That of the log's last commit.
     mark: Option<Mark>,
+    last_commit: last_commit::Writer,
 }
 
 impl RollbackGuard {
@@ -66,11 +71,14 @@ impl RollbackGuard {
         }
         let has_trace = finding == Finding::Suspect || recorded.is_some() && anchor::may_have_moved(folder);
         let sign = last_commit::check(folder, records, is_sealed);
+        let former_hardware = recorded.map(|anchor| anchor.hardware).unwrap_or_default();
+        let is_elsewhere = outside.hardware.is_other_than(&former_hardware);
+        outside.hardware = outside.hardware.or(former_hardware);
         let mut guard = Guard {
             mark: outside.mark.as_ref().and_then(MarkFile::read),
             counter: outside.counter.as_ref().and_then(CounterFile::read),
             copied: finding == Finding::Copy || sign == Sign::Restore,
-            suspect: has_trace && !outside.counter.as_ref().is_some_and(CounterFile::is_undisturbed),
+            suspect: is_elsewhere || has_trace && !outside.counter.as_ref().is_some_and(CounterFile::is_undisturbed),
         };
         // A counter that is ahead by just the lost write goes back with the log.
         if let Sign::LostLastWrite(lost) = sign
@@ -86,7 +94,8 @@ impl RollbackGuard {
         }
         let next = Some(Anchor::create(folder, recorded)?.sync()?);
         let mark = stored::last_batch(records).map(|(mark, _)| mark);
-        Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next, mark }, guard))
+        let last_commit = Default::default();
+        Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next, mark, last_commit }, guard))
     }
 
     /// What the peer's next commit must include. Its first records every doubt that the old anchor cast, so no earlier
@@ -103,7 +112,9 @@ impl RollbackGuard {
 
     fn edit_with_spare_if(&mut self, wanted: impl FnOnce(&mut JoinHandle<io::Result<Anchor>>) -> bool) -> Option<Edit> {
         self.next = self.next.or_else(|| self.spare.take_if(wanted)?.join().ok()?.ok());
-        self.next.map(|anchor| Edit::Put(stored::anchor_key(), encode(&anchor)))
+        let mut anchor = self.next?;
+        anchor.hardware = self.outside.hardware;
+        Some(Edit::Put(stored::anchor_key(), encode(&anchor)))
     }
 
     fn is_due(&self) -> bool {
@@ -115,7 +126,7 @@ impl RollbackGuard {
         self.outside.mark.as_ref().map_or(Ok(()), |file| file.keep(mark))?;
         self.outside.counter.as_mut().zip(counter).map_or(Ok(()), |(file, counter)| file.keep(counter))?;
         let forgotten = if self.named.is_none() { anchor::forget_a_move(&self.folder) } else { Ok(()) };
-        let noted = last_commit::note(&self.folder, mark, self.mark).and(forgotten);
+        let noted = self.last_commit.note(&self.folder, mark, self.mark).and(forgotten);
         // The counter catches all that the note would, and a full disk needs commits to get rid of anything.
         if self.outside.counter.is_none() {
             noted?;
@@ -131,6 +142,8 @@ impl RollbackGuard {
     pub fn renew_anchor(&mut self) {
         let Some(named) = self.next.take().or(self.named.map(|(anchor, _)| anchor)) else { return };
         self.named = Some((named, Instant::now()));
+        // Somebody may have removed or replaced its file.
+        self.last_commit = Default::default();
         let sync = |new: anchor::Unsynced| thread::Builder::new().name("anchor".into()).spawn(|| new.sync());
         let spare = Anchor::create(&self.folder, Some(named)).and_then(sync);
         self.spare = spare.inspect_err(|error| tracing::debug!(%error, "an anchor stays")).ok();

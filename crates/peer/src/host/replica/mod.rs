@@ -32,7 +32,7 @@ use super::leadership::ousting::Ousting;
 use super::leadership::reigns::Reigns;
 use super::leadership::standby::{Standby, mind_silence};
 use super::storage::new_chunks::NewChunks;
-use super::turns::{Pacing, is_awaited};
+use super::upkeep::Pacing;
 use crate::cell::{Applied, Clock, DeferredApply, State, StateAhead};
 use crate::chunks::Source;
 use crate::coordinator::{Coordinator, Desk};
@@ -171,7 +171,7 @@ impl Replica {
             called_in: Epoch(0),
             signing: None,
             words: None,
-            ahead: StateAhead::default(),
+            ahead: StateAhead::of_a_follower(),
             owed: None,
             callers: None,
             wake: Time::NEVER,
@@ -263,6 +263,7 @@ impl Replica {
         if self.ousting.ignores(env.net.now, &self.group, from.id) {
             return;
         }
+        self.pacing.hear(&env.net, &message);
         self.unanswered_since.take_if(|_| message.is_of_a_coordinator());
         let Some(message) = self.contain(env, |replica, env| replica.vet(env, from, message)).flatten() else { return };
         self.probe_at = self.probe_at.max(env.net.now + PROBE_EVERY);
@@ -305,13 +306,14 @@ impl Replica {
         self.chunks().into_iter().chain(self.awake.iter().flat_map(|awake| awake.sealed.chunks.iter().copied()))
     }
 
-    /// The slow round that every replica gets, asleep or not. While the peer `is_behind`, even a probe needs a turn.
-    pub fn look_in(&mut self, env: &mut Env, is_behind: bool) {
+    /// The slow round that every replica gets, asleep or not. While the peer `is_behind`, even a probe is a job.
+    /// `patience` is how many probes may be left out.
+    pub fn look_in(&mut self, env: &mut Env, is_behind: bool, patience: u32) {
         let now = env.net.now;
         if !self.is_awake() {
             self.owed = None;
         }
-        if now >= self.probe_at {
+        if now >= self.probe_at + PROBE_EVERY * patience {
             self.probe_at = now + PROBE_EVERY;
             if is_behind {
                 self.pacing.must_probe = true
@@ -355,6 +357,10 @@ impl Replica {
     /// If it is loaded.
     pub fn state(&self) -> Option<&State> {
         self.awake.as_ref().map(|awake| &awake.state)
+    }
+
+    pub fn state_to_spoil(&mut self) -> Option<&mut State> {
+        self.awake.as_mut().map(|awake| &mut awake.state)
     }
 
     pub fn coordinator(&self) -> Option<&Coordinator> {
@@ -408,10 +414,10 @@ impl Replica {
         if !is_following {
             self.words = None;
         }
-        if is_following && (self.crowd() > 0 || self.events_logged().is_some()) {
+        if is_following && (self.crowd() > 0 || self.gives_words()) {
             self.ahead.keep_up((env.game, &env.net.world, env.planted), &self.group);
         } else {
-            self.ahead = StateAhead::default();
+            self.ahead = StateAhead::of_a_follower();
         }
     }
 
@@ -425,8 +431,7 @@ impl Replica {
         if !self.is_awake() {
             self.group.park();
         }
-        // What it has just applied may have brought it players.
-        Fate::WakeAt(if is_awaited(self, env.net.now) { env.net.now } else { Time::NEVER })
+        Fate::WakeAt(Time::NEVER)
     }
 
     /// Returns false if the member has been removed.
@@ -469,7 +474,7 @@ impl Replica {
         if self.is_coordinating_awake() && env.net.condition() != Condition::Sick {
             wake = self.coordinate(env, |coordinator, desk| coordinator.tend(desk)).unwrap_or(wake);
         }
-        if let Some(controller) = &mut self.controller {
+        if let Some(controller) = self.controller.as_mut().filter(|_| !env.net.bundles.manner.begins_nothing) {
             let mut coordinator = self.awake.as_mut().and_then(|awake| awake.coordinator.as_mut());
             if let Some(coordinator) = &mut coordinator {
                 coordinator.awaits_relief = controller.lead.expects_relief(&controller.members, &env.net, &self.group);
