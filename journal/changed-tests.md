@@ -1108,3 +1108,4 @@ No second reader yet.
 | `stalls::cells_that_only_await_their_turn_are_said_to` | 800 cells, in place of 200. Its assertion is the same. | With [bundles](upkeep.md), no cell of 200 still waited when it looked. |
 | `many_cells::after_all_have_rebooted_…`, `so_it_does_…` and `the_death_of_…` | Shorter limits, and a cell that is asked for must commit in 3 s. | Stricter only. |
 | The two expected failures of 483 and 484 in `many_cells` | Now ordinary tests. | They pass unchanged. |
+| `crowds::a_relay_that_alters_batches_…` no longer alters the relay's messages to its own groups. | With other timing the relay coordinated an idle cell, and the story flipped a bit of its append. All eight followers raised `forked`. | Yes. That alarm is right, and has nothing to do with batches. All else is altered as before, and the limits are the same. | Not yet checked. |

@@ -277,9 +277,7 @@ impl Routes {
         );
         others.sort_by_key(|voter| net.round_trips_to(voter));
         let asked = hint.coordinator.iter().chain(others).filter(|it| it.id != teller && it.id != net.me.id);
-        // Hearsay is no testimony, so two must answer, and one of them may be slow or gone.
-        let lacks_first = hint.config == Index(0) && hint.coordinator.is_some_and(|it| it.id != teller);
-        for asked in asked.take(SECONDS_ASKED + usize::from(lacks_first)).collect::<Vec<_>>() {
+        for asked in asked.take(SECONDS_ASKED).collect::<Vec<_>>() {
             if !self.claims.are_about(cell) || self.tellers.may_ask(net, teller, asked.id) {
                 net.send(asked, Message::Route(cell, RouteTalk::Where { doubt: false, config: Index(0) }));
             }

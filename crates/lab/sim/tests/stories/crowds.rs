@@ -196,7 +196,9 @@ fn a_relay_that_alters_batches_is_not_believed_and_is_replaced_within_a_second()
     while sim.now() < since + secs(5) {
         sim.run_for(Duration::from_millis(5));
         let caught = std::mem::take(&mut *tape.lock().unwrap());
-        for (from, to, packet) in caught.into_iter().filter(|(.., packet)| packet.head.len() > 90) {
+        // The relay may also coordinate a cell, whose followers would rightly find a fork in an altered append.
+        let is_altered = |it: &Packet| it.head.len() > 90 && !crate::short_cuts::is(it, "Message Group");
+        for (from, to, packet) in caught.into_iter().filter(|(.., packet)| is_altered(packet)) {
             // Among the events, which the digest and the signature follow.
             let mut head = packet.head.to_vec();
             head[packet.head.len() - 84 - altered % 4] ^= 1;
