@@ -35,6 +35,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Strangers without a handshake](sessionless.md)
 - [A crowd's processor, and its majority](crowd-quorum.md)
 - [Overload in one cell](overload.md)
+- [One controller for a cell, and one score for its coordinator](one-controller.md)
 - [The world's figures, from any peer](overview.md)
 - [Crowds: 900 players on hosts with 2 Mbit/s](crowds.md)
 - [Noticing replicas that differ](divergence.md)
@@ -101,6 +102,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Why players stalled in ordinary homes](stalls.md)
 - [Knowing who speaks for a cell](strangers.md)
 - [A successor is one cut](successor-is-one-cut.md)
+- [Backups of any size](backups-of-any-size.md)
 - [A successor world, in place of rollback](successor-worlds.md)
 - [Suspects that are no bugs](suspects.md)
 - [The swarm: routers, crowds, and what a lost cell excuses](swarm.md)

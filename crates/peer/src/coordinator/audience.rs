@@ -10,7 +10,7 @@ use group::Configuration;
 use link::{Class, Vitals};
 use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
 
-use super::budget::{Budget, PACKET_OVERHEAD};
+use super::pacing::{PACKET_OVERHEAD, Pacing};
 use super::tree::{Parent, Tree};
 use crate::cell::{Post, State};
 use crate::feed::sign_pass;
@@ -42,6 +42,9 @@ const TREE_FORESIGHT: u32 = 3;
 const SWAMPED_BACKLOG: Duration = Duration::from_millis(600);
 /// Complaints within one review that end a relay's duty.
 const STRIKES: usize = 3;
+/// An assignment, the watcher's leaving its old parent, and their acknowledgments.
+const MOVE_DATAGRAMS: u32 = 4;
+const ANNOUNCE_AGAIN: Duration = Duration::from_millis(100);
 /// The relays that are written down for a successor: those of about 3,000 players, in about one entry.
 const MAX_CREW: usize = 160;
 
@@ -55,6 +58,7 @@ pub(super) struct Audience {
     /// The players who have yet to be told that we coordinate, the next last.
     roll: Vec<PeerId>,
     complaints: Vec<PeerId>,
+    announce_at: Time,
     reviewed: Time,
     reviews: u32,
     /// The first review that shows the usual rate.
@@ -83,6 +87,7 @@ pub(super) struct Offered {
     pub is_heavy: bool,
     /// Heavy, but well short of full, and with no newcomers to keep room for.
     pub is_steady: bool,
+    pub is_full: bool,
 }
 
 struct Watcher {
@@ -107,6 +112,7 @@ impl Audience {
             // Those whom a new coordinator inherits are no growth.
             growth: (state.present().count(), 0),
             complaints: Vec::new(),
+            announce_at: now,
             reviewed: now,
             reviews: 0,
             first_usual_review: if state.crew.len() >= MANY_RELAYS { CATCHING_UP } else { 0 },
@@ -133,17 +139,17 @@ impl Audience {
         audience
     }
 
-    /// Calls as many players as the budget allows, and returns when it will allow more.
-    pub fn call_roll(&mut self, net: &mut Net, budget: &mut Budget) -> Time {
-        while !self.roll.is_empty() && budget.next_call(net) <= net.now {
+    /// Calls as many players as `pacing` allows, and returns when it will allow more.
+    pub fn call_roll(&mut self, net: &mut Net, pacing: &mut Pacing) -> Time {
+        while !self.roll.is_empty() && pacing.next_call(net) <= net.now {
             let Some(player) = self.roll.pop() else { break };
             if let Some(watcher) = self.watchers.get_mut(&player).filter(|watcher| watcher.vitals.is_none()) {
                 watcher.until = net.now + WATCH_LEASE;
-                budget.charge_call(net, player);
+                pacing.charge_call(net, player);
                 net.answer(&watcher.contact, self.cell, Answer::Lead(self.epoch));
             }
         }
-        if self.roll.is_empty() { Time::NEVER } else { budget.next_call(net) }
+        if self.roll.is_empty() { Time::NEVER } else { pacing.next_call(net) }
     }
 
     /// The relays, as the next coordinator should find them.
@@ -260,6 +266,7 @@ impl Audience {
         self.watchers.insert(contact.id, Watcher { contact, until: net.now + WATCH_LEASE, vitals: Some(vitals) });
         // Our own player reads the root's replicated view.
         if contact.id != net.me.id {
+            self.tree.root.datagram_limit = net.processor.limit_per_s();
             self.tree.note_root_backlog(net.now, net.links.backlog(Class::View));
             self.tree.join(net.now, contact.id, vitals, view_bytes, perch);
         }
@@ -310,8 +317,13 @@ impl Audience {
         bytes + PACKET_OVERHEAD
     }
 
-    pub fn wake(&self) -> Time {
-        if self.is_empty() { Time::NEVER } else { self.reviewed + REVIEW }
+    /// Tells those of their places for whom the processor had no time, and returns when there is more to do.
+    pub fn tend(&mut self, net: &mut Net) -> Time {
+        if !self.tree.changed.is_empty() && net.now >= self.announce_at {
+            self.announce(net);
+        }
+        let announce_at = if self.tree.changed.is_empty() { Time::NEVER } else { self.announce_at };
+        if self.is_empty() { Time::NEVER } else { announce_at.min(self.reviewed + REVIEW) }
     }
 
     /// If it is time to, returns the watchers whose leases have run out.
@@ -343,11 +355,15 @@ impl Audience {
             // One quiet second moves nobody.
             let stream_kbit = self.stream_kbit.max(mean).max(least_stream_kbit(self.len()));
             // A cell that has been slowed down looks cheap, and a tree that was built for that would keep it slow.
-            let Offered { log_kbit, stream_kbit: offered_kbit, is_heavy, is_steady } = self.offered;
+            let Offered { log_kbit, stream_kbit: offered_kbit, is_heavy, is_steady, is_full } = self.offered;
             let coming = self.growth.1.max(0) as u32 * TREE_FORESIGHT / 16;
             let stream_kbit = stream_kbit.max(offered_kbit + offered_kbit * coming / self.len().max(1) as u32);
             (self.tree.other_kbit, self.tree.is_heavy) = (self.other_kbit.max(log_kbit), is_heavy);
             self.tree.is_steady = is_steady;
+            // Each child of a full cell's root costs the players actions. So it narrows, and widens again only step by step.
+            let children = self.tree.root_children().min(self.tree.most_root_children);
+            self.tree.most_root_children =
+                if is_full { children / 2 } else { self.tree.most_root_children.saturating_mul(2).max(1) };
             self.relay_kbit = self.tree.relay_kbit();
             self.tree.root = net.links.own_vitals();
             self.tree.rebalance(net.now, net.links.own_vitals().uplink_kbit, stream_kbit);
@@ -370,6 +386,11 @@ impl Audience {
         }
         changed.sort_by_key(|peer| (!self.relays.contains_key(peer), *peer));
         changed.dedup();
+        let turn =
+            1 + ANNOUNCE_AGAIN.div_duration_f32(net.processor.time_for(net.now, MOVE_DATAGRAMS)).min(1e6) as usize;
+        if turn < changed.len() {
+            (self.tree.changed, self.announce_at) = (changed.split_off(turn), net.now + ANNOUNCE_AGAIN);
+        }
         for peer in changed {
             let contact = self.watchers.get(&peer).map(|watcher| &watcher.contact).or(self.relays.get(&peer));
             let Some((contact, (parent, relay))) = contact.zip(self.tree.place_of(peer)) else { continue };

@@ -321,6 +321,9 @@ impl Peer {
             Message::Chunk(hash, talk) => {
                 matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));
                 matches!(talk, ChunkTalk::Lack).then(|| self.inquiries.on_lack(&mut env.net, from.id, hash));
+                if matches!(talk, ChunkTalk::Lack | ChunkTalk::Busy) {
+                    self.inquiries.fetching.on_refusal(env.net.now, from.id, hash, matches!(talk, ChunkTalk::Busy));
+                }
                 match talk {
                     ChunkTalk::Want { ahead } => {
                         let class = host.class_of_copy(&env.net, hash, ahead);
@@ -344,6 +347,8 @@ impl Peer {
             }
             CopyTalk::Clocks { serial } => self.host.serve_clocks(net, from, serial),
             CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
+            CopyTalk::Digest { serial, cell, stretch } => self.host.serve_digest(net, from, serial, cell, stretch),
+            CopyTalk::Digested { serial, digest } => self.inquiries.on_digest(net, from.id, serial, digest),
             CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
         }
     }

@@ -10,8 +10,8 @@ use crate::message::{Load, RateLimit};
 
 /// Actions that may come at once: a few quick clicks.
 const BURST: u32 = 4;
-/// With each tick the interval shrinks by at most one part in this many. So a new coordinator, which knows of no limit yet, is
-/// not met by all that the last one held back.
+/// Once no interval is announced, the last shrinks by one part in this many with each tick. So a new coordinator, which knows of no
+/// limit yet, is not met by all that the last one held back.
 const RELAXING: u32 = 50;
 const LIFTED: Duration = Duration::from_millis(10);
 /// But from no more than this, since a cell that had to be so slow has most likely found a better coordinator.
@@ -38,7 +38,9 @@ impl Pace {
             _ => *self = Self::default(),
         }
         (self.at, self.is_heavy) = (Some((cell, tick)), load != Load::Light);
-        self.interval = self.interval.max(load.interval());
+        if let Load::Full { .. } = load {
+            self.interval = load.interval();
+        }
     }
 
     pub fn admits(&mut self, now: Time) -> bool {

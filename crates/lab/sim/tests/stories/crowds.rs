@@ -60,7 +60,8 @@ fn muffle(sim: &mut Sim, relay: PeerNo) -> Arc<Mutex<Tape>> {
     let tape = Arc::new(Mutex::new(Tape::new()));
     let caught = tape.clone();
     sim.intercept(move |_, from, to, packet| {
-        if from != relay || packet.lane != Lane::Prompt {
+        let is_message = packet.lane == Lane::Prompt || is_of_kind(packet, "Message Feed");
+        if from != relay || !is_message {
             return Verdict::Pass;
         }
         caught.lock().unwrap().push((from, to, packet.clone()));
@@ -143,9 +144,7 @@ fn a_crowd_soon_leaves_a_relay_whose_household_begins_to_upload() {
     assert_eq!(sim.status(relay).feeding, 0);
 }
 
-/// Known issue 621.
 #[test]
-#[should_panic(expected = "not within 3 s: another coordinates")]
 fn a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload() {
     let (mut longest, mut elections) = (Duration::ZERO, 0);
     for seed in 1..=4 {

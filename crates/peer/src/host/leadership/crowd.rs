@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use group::{Group, Standing};
-use link::Vitals;
+use link::{Condition, Vitals};
 use wire::{Contact, PeerId};
 
-use super::handover::{Leadership, is_much_stronger, margin};
+use super::handover::{Leadership, is_much_stronger};
+use super::score::crowd_margin;
 use crate::coordinator::Coordinator;
 use crate::env::Env;
 use crate::host::membership::changes::{Membership, strong_seats};
@@ -31,6 +32,12 @@ const RUSH_ROUND: Duration = Duration::from_millis(50);
 /// A queue that comes sooner after an election is most likely the crowd's own, and would follow it from voter to voter.
 const SERVED: Duration = Duration::from_secs(7);
 
+/// One who would give its branch of the invitation tree too many votes would be dropped again as soon as it had its seat.
+fn would_get_a_vote(net: &Net, group: &Group, peer: PeerId) -> bool {
+    let voters = Vec::from_iter(group.config().voters().map(|it| it.contact.id).chain([peer]));
+    !net.withheld(&voters, |it| it).contains(&peer)
+}
+
 impl Leadership {
     /// Recruits the best of a crowd, if it would make a better coordinator than any voter, or a better standby than any
     /// other.
@@ -45,7 +52,12 @@ impl Leadership {
         let is_coming = |it: PeerId| {
             members.recruiter.coming(net, group).any(|other| other == it) || !group.can_change() && group.is_admitting()
         };
-        self.relief = self.relief.filter(|&it| self.is_rush && is_coming(it));
+        // Behind our full router, a relief that has just got its vote may seem to lag for a moment.
+        let is_late = |it: PeerId| {
+            let voter = group.config().on_peer(it).filter(|_| net.standing(it) != Standing::Down);
+            voter.is_some_and(|voter| !group.keeps_up(net.now, voter.id))
+        };
+        self.relief = self.relief.filter(|&it| self.is_rush && (is_coming(it) || is_late(it)));
         if coordinator.forecast() < CROWD {
             // We have just measured our line, and would lose against the others' old figures.
             if coordinator.is_filling() {
@@ -75,7 +87,7 @@ impl Leadership {
         let is_urgent = self.is_rush && coordinator.crowd() < CROWD && self.relief.is_none() && own_kbit < RUSH_KBIT;
         (self.compare, self.crowd_round) = (true, net.now + if is_urgent { RUSH_ROUND } else { CROWD_ROUND });
         let is_changing = group.config().members.len() + members.recruiter.count() > GROUP_SIZE || !group.can_change();
-        if is_changing && !is_urgent {
+        if is_changing && !is_urgent || !self.counts_processors(net, group, coordinator.forecast()) {
             return;
         }
         let costs = members.costs(net, group, coordinator.forecast());
@@ -92,7 +104,8 @@ impl Leadership {
             .collect();
         rivals.sort_unstable();
         // Finding a standby is for whoever will stay.
-        let stays = rivals.first().is_some_and(|(best, _)| costs.of(net.me.id) <= best + margin(coordinator.crowd()));
+        let stays =
+            rivals.first().is_some_and(|(best, _)| costs.of(net.me.id) <= best + crowd_margin(coordinator.crowd()));
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
         let (to_beat, rivals_kbit) = rivals.last().copied().unwrap_or_default();
         let outsiders = coordinator
@@ -110,11 +123,15 @@ impl Leadership {
         let costed = measured
             .filter(|(vitals, _)| vitals.uplink_kbit > least_kbit)
             .map(|(vitals, it)| (costs.of_site(&Site { id: it.id, vitals }), it, vitals.uplink_kbit));
-        let best = costed.min_by_key(|(cost, contact, _)| (*cost, contact.id));
+        let mut costed = Vec::from_iter(costed.filter(|&(cost, ..)| cost < to_beat));
+        costed.sort_unstable_by_key(|(cost, contact, _)| (*cost, contact.id));
+        let best = costed.into_iter().find(|(_, it, _)| would_get_a_vote(net, group, it.id));
         // A stronger standby costs the players no handover. Distances waver, and would have us copy the cell again and again.
         let is_cheap = |kbit: u32| stays && !coordinator.is_heavily_loaded() && kbit / 3 >= rivals_kbit / 2;
-        let worth = |kbit| WORTH_A_SEAT + margin(if is_cheap(kbit) { 0 } else { coordinator.crowd() });
-        if let Some((_, contact, _)) = best.filter(|&(cost, _, kbit)| cost + worth(kbit) < to_beat) {
+        let worth = |kbit| WORTH_A_SEAT + crowd_margin(if is_cheap(kbit) { 0 } else { coordinator.crowd() });
+        // A copy costs a heavy cell a quarter of its actions, which a standby that is only nearer is not worth.
+        let is_wanted = |kbit: u32| !stays || !coordinator.is_heavily_loaded() || kbit / 5 > rivals_kbit / 4;
+        if let Some((_, contact, _)) = best.filter(|&(cost, _, kbit)| cost + worth(kbit) < to_beat && is_wanted(kbit)) {
             self.relief = is_urgent.then_some(contact.id);
             members.recruiter.recruit_for_crowd(net, group, contact, is_urgent);
         }
@@ -124,9 +141,11 @@ impl Leadership {
     pub(super) fn hand_to_relief(&mut self, net: &Net, group: &mut Group) {
         let Some(relief) = self.relief.and_then(|it| group.config().on_peer(it)).copied() else { return };
         let (ours, theirs) = (net.links.own_vitals(), net.vitals(relief.contact.id));
+        // By the same figure as it was recruited by: the vitals may follow a sag only seconds later.
         if relief.voter
-            && theirs.uplink_kbit > ours.uplink_kbit * RELIEVES.0 / RELIEVES.1
-            && net.standing(relief.contact.id) == Standing::Up
+            && theirs.uplink_kbit > net.links.cautious_kbit() * RELIEVES.0 / RELIEVES.1
+            && net.standing(relief.contact.id) != Standing::Down
+            && theirs.condition == Condition::Well
             && group.keeps_up(net.now, relief.id)
         {
             tracing::debug!(cell = self.cell.0, ?ours, ?theirs, "handing over in a rush");
