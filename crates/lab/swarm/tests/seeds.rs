@@ -167,6 +167,11 @@ fn a_backup_among_faults_has_nothing_twice_and_all_that_was_saved_if_it_is_whole
 }
 
 #[test]
+fn rushes_among_strangers_keep_the_promises() {
+    assert_all_pass(Twist::Rush, 2, 0);
+}
+
+#[test]
 fn every_scenario_that_once_failed_passes() {
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed")).unwrap();
     let failures = Mutex::new(Vec::new());

@@ -63,11 +63,11 @@ impl Transport {
             return;
         }
         let via = to.via.filter(|via| via.id != self.me && via.id != to.id);
-        if let Some(via) = via.filter(|via| self.dial_for(now, from.id, &via.contact())) {
+        if let Some(via) = via.filter(|via| self.dial_for(now, from.id, &via.contact(), false)) {
             self.doors.note_onward(now, to.id, via.id);
         }
         if !wire::is_carried(to.addr) {
-            self.dial_for(now, from.id, to);
+            self.dial_for(now, from.id, to, false);
         }
     }
 

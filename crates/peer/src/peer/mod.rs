@@ -21,6 +21,7 @@ mod moderation;
 mod orders;
 mod outlook;
 mod overview;
+mod questions;
 mod screening;
 mod signing;
 mod staff;
