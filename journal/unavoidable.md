@@ -98,6 +98,24 @@ The two lineages are alike, and only the cell knows. So until it answers, the ke
 
 `expulsions::so_does_that_of_an_open_one` shows the new key. `a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_who_seems_the_only_one` shows the other past.
 
+## A post that is under way at a login
+
+A letter goes into its reader's mailbox, and a login into the log of the writer's avatar. Those are two cells. The mailbox's cell gets the last message that it needs in order to show the letter.
+
+- In one past, the writer has not logged in since that was sent. The letter must be shown, or no letter ever could be.
+- In the other, the message was slow, and the writer has logged in elsewhere meanwhile.
+
+To ask again only makes another message the last. So the login would have to wait until the mailbox's cell has closed the post, or each reading of the mailbox for the writer's cell. Either may be frozen, and promise 4 lets no cell wait for another.
+A lease would end the wait only by trusting two cells' clocks. So the post lands as if it had come just before the login, and never after later mail. No second reader has checked this yet.
+
+## A page that only an absent voter has
+
+Six voters thaw a cell, and a page is damaged at all six. No log of theirs can make it again. The only whole copy is on a disk that is off, and nobody can read that.
+So any design lacks the page until that voter is back. It can only choose whether the rest of the cell waits too, and waiting shows the page no sooner. The cell goes on, keeps the page's name, raises `chunk_lost`, and fetches it from the voter who returns.
+Nothing false is shown meanwhile. More copies would make this rarer, and never impossible. No second reader has checked this yet.
+
+`thaws::a_successor_has_that_chunk_while_its_only_holder_is_away` is expected to fail, and `that_voter_need_stay_no_longer_than_one_who_promises` shows the rest.
+
 ## Three that time or a line forbids
 
 These need no second past.
@@ -171,7 +189,7 @@ A second reader (a model) checked these against their rows and tests at `1eaf2d6
 **K5, a false `vouch`: not argued, and only partly true.** The section on two old disks never mentions it, and the row's test vouches for nothing.
 Where nothing speaks against the folder, the first section's two pasts carry over: a false word looks like a true one.
 But `vouch` also opens a *contested* folder, once the friend who objected is away. There the peer has evidence, an earlier release refused, and [two designs](outdated-folders.md) that would prove more were not built.
-That part is a choice.
+That part was a choice, and has been [made the other way](outdated-folders.md#no-word-against-a-friends) since.
 
 **K6, two old disks: holds** where neither leaves a trace, and every voter that they know of has answered. It holds for a virtual machine with its memory too, which the row now omits.
 It extends to one known copy beside one traceless disk, since the second may merely have rebooted. The section should say so.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use wire::{PeerId, Reach, Time};
 
+use crate::paths::MANY_LOST;
 use crate::table::Slot;
 use crate::transport::Echo;
 use crate::uplink::Sample;
@@ -169,6 +170,8 @@ impl Links {
 
     /// Must follow a change of the estimate. Bad news is told at once, and good news waits for the next ping.
     pub(crate) fn review_uplink(&mut self, now: Time) {
+        let lost = self.liveness.partners.iter().filter(|&&slot| self.table[slot].is_doubted()).count();
+        self.uplink.has_lost_most = lost >= MANY_LOST && 4 * lost > 3 * self.liveness.partners.len();
         self.transport.scheduler.pace = self.uplink.pace(now);
         let Self { line, uplink, .. } = self;
         let own_ms = millis(uplink.own_delay.get(now).max(uplink.backlog.get(now)));
@@ -208,7 +211,8 @@ impl Links {
         let parts = [line.round_trip_ms.unwrap_or(u16::MAX), handicap_ms(reach), disk_ms];
         let remoteness_ms = parts.into_iter().fold(0, u16::saturating_add);
         let (condition, goodbye_rank) = (self.liveness.condition, self.liveness.goodbye_rank);
-        Vitals { condition, goodbye_rank, reach, remoteness_ms, ..line.vitals }
+        let vitals = Vitals { condition, goodbye_rank, reach, remoteness_ms, ..line.vitals };
+        if self.has_own_line() { vitals } else { vitals.with_nothing_to_spare() }
     }
 
     /// Must come before anything is sent.
@@ -219,6 +223,10 @@ impl Links {
     /// Must come before anything is sent.
     pub fn set_latest_rules(&mut self, version: u16) {
         self.line.vitals.rules = version;
+    }
+
+    pub fn set_datagram_limit(&mut self, per_s: u16) {
+        self.line.vitals.datagram_limit = per_s;
     }
 
     pub fn set_sync(&mut self, sync: Duration) {

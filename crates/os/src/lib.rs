@@ -137,11 +137,23 @@ pub fn may_have_had(file: &Path, fingerprint: [u64; 3]) -> io::Result<bool> {
 /// A file's number, and when it was made and last written. Unlike its [`fingerprint`], that outlasts a change of its
 /// permissions, owner or links. `None` if the file system does not know when it was made.
 pub fn origin(file: &Path) -> io::Result<Option<[u64; 3]>> {
-    let nanos = |time: std::time::SystemTime| Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos() as u64);
     let (made, written) =
         (system::made_at(file).and_then(nanos).filter(|&it| it > 0), nanos(file.metadata()?.modified()?));
     let [number, ..] = fingerprint(file)?;
     Ok(made.zip(written).map(|(made, written)| [number, made, written]))
+}
+
+/// When an open file was made, as its [`origin`] has it.
+pub fn birth(file: &File) -> Option<u64> {
+    #[cfg(target_os = "linux")]
+    let made = system::open_file_made_at(file);
+    #[cfg(not(target_os = "linux"))]
+    let made = file.metadata().and_then(|it| it.created()).ok();
+    made.and_then(nanos).filter(|&it| it > 0)
+}
+
+fn nanos(time: std::time::SystemTime) -> Option<u64> {
+    Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos() as u64)
 }
 
 /// Whether this can be the file that had that [`origin`], on a file system that numbers its files afresh at each mount, as FAT
@@ -214,6 +226,9 @@ pub fn ignore_icmp_errors(socket: &UdpSocket) {
     system::ignore_icmp_errors(socket)
 }
 
+/// Whether a server that restarts needs `SO_REUSEADDR` for its TCP port. On Windows that would let another program share it.
+pub const REBINDING_NEEDS_REUSE: bool = cfg!(unix);
+
 /// Whether one read of a socket takes as many of the waiting datagrams as it has room for.
 pub const READS_SEVERAL_DATAGRAMS: bool = cfg!(target_os = "linux");
 
@@ -240,6 +255,11 @@ pub fn default_gateway() -> Option<Ipv4Addr> {
     system::default_gateway()
 }
 
+/// Names of this machine's parts that are on no disk, so that a clone of its disk has others. None where they are not known.
+pub fn hardware() -> Vec<String> {
+    system::hardware()
+}
+
 /// Has all threads allocate from one heap, so that what a start has freed is used again. The GNU C library would give each its
 /// own, which costs a peer 1.5 MB. Call it before any thread is started.
 pub fn share_one_heap() {
@@ -253,6 +273,12 @@ pub fn share_one_heap() {
 /// millisecond, and the terminal takes colours. Call it within a Tokio runtime.
 pub fn prepare_to_host() -> io::Result<()> {
     system::prepare_to_host()
+}
+
+/// Lets this process have as many sockets and files as the system would grant it. A door has two for each visitor.
+pub fn allow_many_files() {
+    #[cfg(unix)]
+    system::allow_many_files()
 }
 
 /// The ways in which the user or the system asks this process to end. While this exists, none of them ends it at once.

@@ -125,6 +125,11 @@ fn worlds_of_hundreds_of_cells_recover_on_thin_lines() {
     assert!(failures.is_empty(), "{failures:?}");
 }
 
+#[test]
+fn so_do_those_whose_friends_quit_together_on_uneven_lines() {
+    assert_all_pass(Twist::Goodbyes, 0, 4);
+}
+
 /// Known issue 607.
 const LEFT_SHORT: u64 = 41_000_000_003;
 
@@ -154,6 +159,16 @@ fn worlds_under_earlier_rules_keep_their_promises_and_recover_whenever_they_are_
 #[test]
 fn a_successor_that_is_founded_without_some_friends_lacks_only_what_its_founder_is_told() {
     assert_all_pass(Twist::Successors, 0, 30);
+}
+
+#[test]
+fn a_backup_among_faults_has_nothing_twice_and_all_that_was_saved_if_it_is_whole() {
+    assert_all_pass(Twist::Backups, 0, 30);
+}
+
+#[test]
+fn rushes_among_strangers_keep_the_promises() {
+    assert_all_pass(Twist::Rush, 2, 0);
 }
 
 #[test]

@@ -11,6 +11,8 @@
 //! sending: the newest, except that the peer with the higher key follows the other's choice. Without that exception two
 //! simultaneous diallers would each pick the other's session for good, and no acknowledgment could ride on a reply.
 //!
+//! A few short messages to a stranger need no session at all: see [`exchanges`].
+//!
 //! QUIC is reached only through [`connection`].
 //!
 //! Nothing is ever closed politely. A session that has been forgotten is reset when the other side next uses it, by a
@@ -21,12 +23,17 @@ mod callers;
 pub mod connection;
 mod datagram;
 mod dialling;
+mod dials;
+mod doors;
+mod exchanges;
 mod fragments;
 mod halves;
 mod handshake;
 pub mod hostile;
+mod loans;
 mod meter;
 mod mtu;
+mod queries;
 mod quic;
 mod quinn;
 mod refusals;
@@ -50,6 +57,8 @@ use connection::{Endpoint, Event};
 use datagram::{Datagram, Item, Purpose, SessionId};
 pub use datagram::{Echo, Stamp};
 use dialling::Dialling;
+use exchanges::Exchanges;
+pub use exchanges::{Asked, Errand, Introduction, News};
 use fragments::{Fragment, Reassembly};
 use handshake::Credentials;
 pub use meter::{Meter, kbit};
@@ -58,8 +67,8 @@ use quinn::QuinnEndpoint;
 pub use scheduler::{Pace, Scheduler};
 use sending::Parcel;
 pub use session::HANDSHAKE_TIMEOUT;
-use session::{Handshake, Load, Session, Stage};
-use smallvec::{SmallVec, smallvec};
+use session::{Load, Session, Stage};
+use smallvec::SmallVec;
 use tokens::Tokens;
 use wire::{Admission, Blob, Contact, Identity, Lane, Malformed, Map, Packet, PeerId, RulesId, Set, Time, World};
 pub use world_filter::WorldFilter;
@@ -110,6 +119,8 @@ pub struct Arrival {
     /// It has [shown](validation) that the peer is now at this address.
     pub is_validated: bool,
     pub echo: Option<Echo>,
+    /// The key that opened its session, if that was a door's.
+    pub lent_key: Option<PeerId>,
     pub packets: Vec<Packet>,
 }
 
@@ -117,6 +128,7 @@ pub enum Turn {
     Session(SessionId),
     Ready(Box<Parcel>),
     Call(Box<Call>),
+    Exchange(SessionId),
 }
 
 pub struct Transport {
@@ -133,8 +145,13 @@ pub struct Transport {
     /// When a peer of this world last called, or answered a call that we had given up.
     pub stray_at: Time,
     pub dialling: Dialling,
+    /// The home's router has a queue, by what the links have measured.
+    pub fills_its_router: bool,
+    pub exchanges: Exchanges,
     /// Its family is dialled first.
     pub own_addr: Option<SocketAddr>,
+    pub doors: doors::Doors,
+    pub loans: loans::Loans,
 
     me: PeerId,
     credentials: Credentials,
@@ -187,7 +204,11 @@ impl Transport {
             outgoing: Vec::new(),
             stray_at: Time(0),
             dialling: Dialling::new(),
+            exchanges: Exchanges::default(),
+            fills_its_router: false,
             own_addr: None,
+            doors: Default::default(),
+            loans: loans::Loans::new(world),
             me: identity.id(),
             credentials,
             tokens: Tokens::new(identity, world, entropy),
@@ -215,32 +236,6 @@ impl Transport {
         }
     }
 
-    pub fn sessions(&self) -> usize {
-        self.sessions.len()
-    }
-
-    pub fn has_session(&self, peer: PeerId) -> bool {
-        self.peers.contains_key(&peer)
-    }
-
-    pub fn has_session_since(&self, peer: PeerId, time: Time) -> bool {
-        let in_use = self.peers.get(&peer).and_then(|sessions| sessions.last());
-        in_use.is_some_and(|id| self.sessions[id].is_open() && self.sessions[id].began <= time)
-    }
-
-    pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
-        self.peers.get(&peer)?.iter().map(|id| &self.sessions[id]).rfind(|it| it.is_open()).map(|it| it.quic.rtt())
-    }
-
-    /// How many peers are behind a path that drops long datagrams.
-    pub fn narrow_paths(&self) -> usize {
-        self.peers.values().filter(|all| all.iter().any(|id| self.sessions[id].mtu.is_surely_narrow())).count()
-    }
-
-    pub fn has_backlog_for(&self, peer: PeerId, class: Class) -> bool {
-        self.peers.get(&peer).is_some_and(|sessions| sessions.iter().any(|id| self.sessions[id].has_backlog(class)))
-    }
-
     /// Best effort. Nothing leaves before the next [`flush`](Self::flush), so that packets to one peer share datagrams.
     ///
     /// A handshake tries `by` beside the ways that the contact names. After it, only an unreliable packet can take another
@@ -260,85 +255,6 @@ impl Transport {
             self.queue_parcel(now, class, Parcel { path: by, to: Some(to.id), purpose, datagram });
         } else {
             self.queue_item(now, id, class, &Item::Packet(packet.head));
-        }
-    }
-
-    /// The session on which to send to this peer. It is dialled if need be, and its rendezvous peer too.
-    pub fn dial(&mut self, now: Time, to: &Contact) -> Option<SessionId> {
-        while let Some(&id) = self.peers.get(&to.id).and_then(|sessions| sessions.last()) {
-            let session = &self.sessions[&id];
-            match &session.stage {
-                Stage::Open(cipher) if now - session.heard >= IDLE || cipher.is_spent() => _ = self.forget(id),
-                Stage::Open(_) => return Some(id),
-                Stage::Handshake(_) => return Some(self.try_contact(now, id, to)),
-                Stage::Refused(_) => {
-                    let addrs = [to.addr].into_iter().chain(to.alt.map(|alt| alt.get()));
-                    let paths = addrs.map(Path::Direct).chain(to.via.map(|via| Path::Via(via.id)));
-                    return self.dial_again_by(now, to.id, paths).map(|id| self.try_contact(now, id, to));
-                }
-            }
-        }
-        let to = &self.orient(*to);
-        let id = self.new_dial(now, to, Handshake::new(vec![Path::Direct(to.addr)], to.via.is_some()))?;
-        self.try_contact(now, id, to);
-        self.enqueue_dial(now, id);
-        Some(id)
-    }
-
-    fn new_dial(&mut self, now: Time, to: &Contact, how: Handshake) -> Option<SessionId> {
-        let id = self.credentials.draw_session();
-        if to.id == self.me || self.sessions.len() >= MAX_SESSIONS || self.sessions.contains_key(&id) {
-            return None;
-        }
-        let connection = self.endpoint.dial(now, id, self.credentials.first_connection_id(id), to.id)?;
-        let mut session = Session::new(now, id, connection, to.addr, how, self.payer(Path::Direct(to.addr)));
-        (session.peer, session.quic_due) = (Some(to.id), None);
-        self.sessions.insert(id, session);
-        self.peers.insert(to.id, smallvec![id]);
-        self.usage.dials += 1;
-        self.holes.insert(to.id, now);
-        Some(id)
-    }
-
-    /// The same contact, with the address first that we are surest to have a route to.
-    pub fn orient(&self, contact: Contact) -> Contact {
-        self.own_addr.map_or(contact, |own| contact.as_seen_from(own))
-    }
-
-    /// Has a dial try the ways that a contact names.
-    fn try_contact(&mut self, now: Time, id: SessionId, to: &Contact) -> SessionId {
-        let to = self.orient(*to);
-        self.try_path(now, id, Path::Direct(to.addr), true);
-        if let (Stage::Handshake(handshake), Some(alt)) = (&mut self.session(id).stage, to.alt) {
-            handshake.fallback = Some(Path::Direct(alt.get())).filter(|it| !handshake.ruled_out.contains(it));
-        }
-        if let Some(via) = to.via.filter(|via| via.id != to.id && self.dial(now, &via.contact()).is_some()) {
-            self.try_path(now, id, Path::Via(via.id), true);
-        }
-        id
-    }
-
-    /// Sends a handshake's latest packet by another path. Its repeats take that too if it `is_likely`.
-    fn try_path(&mut self, now: Time, id: SessionId, path: Path, is_likely: bool) {
-        let session = self.session(id);
-        let Stage::Handshake(handshake) = &mut session.stage else { return };
-        if handshake.paths.contains(&path) || handshake.ruled_out.contains(&path) || handshake.paths.len() >= MAX_PATHS
-        {
-            return;
-        }
-        let packet = handshake.last_sent.clone();
-        match is_likely || packet.is_empty() {
-            true => handshake.paths.push(path),
-            false => handshake.tried_once = Some(path),
-        }
-        if !packet.is_empty() {
-            let parcel = Parcel {
-                path,
-                to: session.peer,
-                purpose: session.purpose(),
-                datagram: session.datagram(now, false, &[], &packet),
-            };
-            self.queue_parcel(now, Class::Lookup, parcel);
         }
     }
 
@@ -378,32 +294,8 @@ impl Transport {
         self.peers.get_mut(&peer).into_iter().for_each(|all| all.sort_by_key(|id| self.sessions[id].addr == addr));
     }
 
-    /// Whether we have yet to get round to dialling this peer.
-    pub fn is_undialled(&self, peer: PeerId) -> bool {
-        self.peers.get(&peer).is_some_and(|sessions| sessions.iter().all(|id| self.sessions[id].is_unsent()))
-    }
-
-    /// Whether this peer has yet to answer our call, and a forwarder has just said that it is there.
-    pub fn is_introduced(&self, now: Time, peer: PeerId) -> bool {
-        self.introduced.get(&peer).is_some_and(|&at| now - at < HANDSHAKE_TIMEOUT)
-    }
-
-    fn is_dialling(&self, peer: PeerId) -> bool {
-        self.peers.get(&peer).and_then(|sessions| sessions.last()).is_some_and(|id| !self.sessions[id].is_open())
-    }
-
-    /// When we last passed on a datagram from this peer.
-    pub fn last_forwarded(&self, peer: PeerId) -> Option<Time> {
-        self.peers.get(&peer)?.iter().filter_map(|id| self.sessions[id].forwarded).max()
-    }
-
-    /// Whether we may ourselves have opened our router to this peer, so that its getting in proves nothing.
-    pub fn has_hole_for(&self, now: Time, peer: PeerId) -> bool {
-        self.holes.get(&peer).is_some_and(|&began| now - began < HOLE)
-    }
-
     pub fn next_wake(&self) -> Time {
-        let timer = self.timers.first().map_or(Time::NEVER, |&(at, _)| at);
+        let timer = self.timers.first().map_or(Time::NEVER, |&(at, _)| at).min(self.exchanges.next_wake());
         let copy = self.copies.front().map_or(Time::NEVER, |&(at, ..)| at);
         timer.min(copy).min(self.sweep_at).min(self.scheduler.next_wake()).min(self.dialling.next_wake())
     }
@@ -427,6 +319,7 @@ impl Transport {
             }
         }
         self.begin_due_dials(now);
+        self.tick_exchanges(now);
         while let Some((_, id, class, copy)) = self.copies.pop_front_if(|(at, ..)| *at <= now) {
             let has_room = self.scheduler.wait(now, Class::Lookup).is_zero() && !self.dialling.is_congested(now);
             if has_room && self.sessions.contains_key(&id) {
@@ -439,9 +332,13 @@ impl Transport {
             let idle = self.sessions.values().filter(|it| now - it.heard >= IDLE + SWEEP || is_spent(it));
             idle.map(|session| session.id).collect::<Vec<_>>().into_iter().for_each(|id| _ = self.forget(id));
             self.accounts.forget_the_paid(now);
+            self.end_lapsed_loans();
+            self.doors.sweep(now);
             self.introduced.retain(|_, at| now - *at < HANDSHAKE_TIMEOUT);
             self.holes.retain(|_, began| now - *began < HOLE);
-            self.sweep_at = if self.sessions.is_empty() { Time::NEVER } else { now + SWEEP };
+            self.exchanges.forget_the_idle(now);
+            self.sweep_at =
+                if self.sessions.is_empty() && self.exchanges.is_empty() { Time::NEVER } else { now + SWEEP };
         }
     }
 
@@ -449,6 +346,9 @@ impl Transport {
     pub fn receive(&mut self, now: Time, addr: SocketAddr, datagram: &[u8]) {
         self.usage.datagrams_received += 1;
         self.usage.bytes_received += datagram.len() as u64;
+        if self.receive_sessionless(now, addr, datagram) {
+            return;
+        }
         self.receive_from(now, Source { path: Path::Direct(addr), addr, claimed: None, in_fragments: false }, datagram);
     }
 
@@ -486,6 +386,10 @@ impl Transport {
                 }
                 Item::Witness(Some(peer)) => self.introduced.extend(self.is_dialling(peer).then_some((peer, now))),
                 Item::Busy => self.dialling.struggle(now),
+                Item::Passed { addr, token, datagram } => self.receive_passed(now, from.id, (addr, token), &datagram),
+                Item::Return { addr, token, datagram } => self.pass_back(now, from.id, (addr, token), &datagram),
+                Item::Introduce(to) => self.on_introduce(now, from, &to),
+                item @ Item::Onward { .. } => self.on_onward(now, from, item),
                 item => self.forward(now, from, item),
             }
         }
@@ -533,6 +437,10 @@ impl Transport {
                 | Item::Forwarded { .. }
                 | Item::Witness(_)
                 | Item::Busy
+                | Item::Passed { .. }
+                | Item::Return { .. }
+                | Item::Introduce(_)
+                | Item::Onward { .. }
                 | Item::Challenge(_)
                 | Item::Response(_) => {
                     others.push(item);
@@ -555,7 +463,18 @@ impl Transport {
         let sessions = self.peers.get_mut(&peer).filter(|_| peer < self.me && !packets.is_empty());
         sessions.into_iter().for_each(|sessions| sessions.sort_by_key(|&other| other == id));
         let (from, echo) = (Contact::new(peer, source.addr), datagram.header.echo(now).filter(|_| is_on_path));
-        Ok((Some(Arrival { from, path: source.path, is_first: !was_open, is_validated, echo, packets }), others))
+        Ok((
+            Some(Arrival {
+                from,
+                path: source.path,
+                is_first: !was_open,
+                is_validated,
+                echo,
+                lent_key: self.loans.key_of(id),
+                packets,
+            }),
+            others,
+        ))
     }
 
     /// Returns whether QUIC took the packet for the peer's.
@@ -616,6 +535,7 @@ impl Transport {
             session.payer = payer;
         }
         self.transfer_charge(id);
+        self.take_loan(now, id)?;
         self.usage.handshakes += 1;
         self.introduced.remove(&peer);
         self.trace.note(|| Traced::Opened(peer));
@@ -691,5 +611,5 @@ impl Transport {
 
 #[cfg(test)]
 pub fn schema() -> formats::Schema {
-    formats::Schema::default().with::<Item>().with::<stream::Prefix>()
+    formats::Schema::default().with::<Item>().with::<stream::Prefix>().with::<exchanges::Contents>()
 }

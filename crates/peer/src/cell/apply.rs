@@ -134,6 +134,7 @@ impl State {
             Command::Import(import) => self.import(setting, *import),
             Command::OldImport(import) => self.import(setting, (*import).into()),
             Command::Countersign(_) | Command::Cut { .. } | Command::DigestEvents => {}
+            Command::Show(token) => setting.out.facts.extend(self.holder_of(token).map(Fact::Shown)),
             Command::Forget(number) => {
                 if let Some((to, traveller)) = self.border.outbound.remove(&number)
                     && setting.planted.has(Bug::AbortAfterDeparture)
@@ -150,7 +151,10 @@ impl State {
             Command::Date(player, era) => self.date(setting, player, era),
             Command::EndSearch(finding) => self.end_search(setting, *finding),
             Command::CreateChild(child, founders) => {
-                if tree::parent(child) == Some(self.id()) && !self.children.contains_key(&child) {
+                if tree::parent(child) == Some(self.id())
+                    && !self.children.contains_key(&child)
+                    && self.may_be_founded_by(child, &founders)
+                {
                     self.children.insert(child, Child { era: Era::of(setting.epoch), founders });
                     self.name_rules_of(child);
                     setting.out.facts.push(Fact::ChildCreated(child));
@@ -164,6 +168,7 @@ impl State {
             Command::Settle(child) => {
                 self.children.entry(child).and_modify(|child| child.founders.clear());
                 self.additions.births.remove(&child);
+                self.end_dormancy(child);
             }
             Command::Crew(crew) => self.crew = crew,
             Command::Post(from, serial, posting) => self.take_posting(setting, from, serial, &posting),
@@ -191,6 +196,11 @@ impl State {
             Command::Invites(change) => self.invites.apply(change),
             Command::InvitesOfFormat16(change) => self.invites.apply_as_format_16(change),
         }
+    }
+
+    /// For the lab: see `Peer::spoil`.
+    pub fn spoil(&mut self, player: PlayerId, action: &[u8]) -> bool {
+        self.game.act(player, action, &mut Effects::default()).is_ok()
     }
 
     /// Runs a step of the game, and numbers its events. The last of them answers `action`.

@@ -4,20 +4,21 @@ use std::time::Duration;
 
 use wire::{Contact, Time, encode};
 
-use super::budget::{Budget, entry_beside_relief};
 use super::imports::{countersign, withhold_unvouched};
+use super::pacing::{Pacing, entry_beside_relief};
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Proposal};
 use crate::net::Net;
 use crate::sizes::TICK_EVERY;
 
 /// A cell with relays commits at least this often, so that their children can soon tell a dead relay from a quiet cell.
+/// So does any crowd after an event, since only the next batch shows a watcher that it has lost one.
 const QUIET_RELAYED: Duration = Duration::from_millis(150);
 /// A voter writes a chunk once it knows that its entry is committed, which at the quicker pace takes this long at most.
 const CHUNKS_SPREAD: Duration = Duration::from_secs(3);
 const MAX_ENTRY_BYTES: usize = 8 << 10;
 /// Proposed and not yet committed.
-pub(super) const MAX_BACKLOG: u64 = 24;
+const MAX_BACKLOG: u64 = 24;
 
 impl Coordinator {
     pub(super) fn submit(&mut self, now: Time, command: Command) {
@@ -46,7 +47,9 @@ impl Coordinator {
 
     /// For a command that nobody waits for. It rides on the next entry.
     pub(super) fn submit_casually(&mut self, now: Time, command: Command) {
-        self.capacity.offered += wire::encoded_len(&command);
+        let bytes = wire::encoded_len(&command);
+        (self.traffic.offered, self.queued_bytes) = (self.traffic.offered + bytes, self.queued_bytes + bytes);
+        self.throttle.on_command(bytes);
         self.queue.push_back(command);
         self.propose_by = self.propose_by.min(now + TICK_EVERY);
     }
@@ -57,7 +60,7 @@ impl Coordinator {
     }
 
     fn next_proposal(&self, desk: &Desk) -> Time {
-        let (last, stamped) = (self.budget.last_proposal(), self.stamped);
+        let (last, stamped) = (self.pacing.last_proposal(), self.stamped);
         let due = desk
             .state
             .game
@@ -65,10 +68,11 @@ impl Coordinator {
             .next_due()
             .filter(|&due| due > stamped)
             .map_or(Time::NEVER, |due| desk.clock.time_of(due));
-        let quiet = if self.audience.has_relays() { QUIET_RELAYED } else { self.tick_interval(&desk.env.net) };
+        let is_brisk = self.audience.has_relays() || self.had_events && self.audience.needs_signatures();
+        let quiet = if is_brisk { QUIET_RELAYED } else { self.tick_interval(&desk.env.net) };
         let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + quiet) };
-        let opens_at = if self.awaits_relief { Budget::opens_beside_relief } else { Budget::opens_at };
-        self.propose_by.min(ticking).max(opens_at(&self.budget, &desk.env.net))
+        let opens_at = if self.awaits_relief { Pacing::opens_beside_relief } else { Pacing::opens_at };
+        self.propose_by.min(ticking).max(opens_at(&self.pacing, &desk.env.net))
     }
 
     pub(super) fn propose(&mut self, desk: &mut Desk) -> Time {
@@ -92,8 +96,10 @@ impl Coordinator {
             fits
         };
         let count = self.queue.iter().take_while(fits).count();
+        self.queued_bytes -= self.queue.iter().take(count).map(wire::encoded_len).sum::<usize>();
         let mut commands: Vec<_> = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
         let withheld = withhold_unvouched(desk, &mut commands);
+        commands.extend(self.showings(desk.state));
         // An idle cell's image stays as it is.
         let is_idle = commands.is_empty() && self.audience.is_empty();
         if !is_idle && !desk.state.digests_events() {
@@ -107,8 +113,10 @@ impl Coordinator {
         let data = encode(&proposal);
 
         let copies = self.cascade.copies(desk.group);
-        self.capacity.proposed += data.len();
-        self.budget.charge_entry(&desk.env.net, data.len(), copies, self.audience.direct(), self.audience.len());
+        self.charge_entry(&desk.env.net, data.len(), copies);
+        if self.queued_bytes >= room {
+            self.pacing.on_full_entry();
+        }
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 

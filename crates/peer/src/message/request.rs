@@ -145,6 +145,8 @@ pub(crate) struct Entrance {
     pub fresh_at: Option<Version>,
     /// The epoch of `seen` has committed at least so far.
     pub reached: Option<Index>,
+    /// False if the player follows this cell's events, and only asks whether they are current.
+    pub needs_view: bool,
 }
 
 /// Between cells. Each may be repeated at any time.
@@ -163,12 +165,14 @@ pub(crate) enum CellMessage {
         room: bool,
         /// The latest under which an avatar could land.
         rules: u16,
+        /// Send the delivery only once, with its whole certificate.
+        is_crowded: bool,
     },
     /// The offer was heard, but has to wait its turn. Repeat it only after this long.
     Later {
         player: PlayerId,
         wait_ms: u16,
-        /// Who is about to take over. The handshake with it can overlap the wait.
+        /// Who is about to take over. Meeting it can overlap the wait.
         successor: Option<Contact>,
     },
     /// With too few signatures, it is ahead of its commit, and the rest come as `Attested`.

@@ -1,7 +1,9 @@
 //! The peer's periodic work, and the records that it saves now and then.
 
+use std::time::Duration;
+
 use link::Condition;
-use wire::{Reach, encode};
+use wire::{Hash, Reach, encode};
 
 use super::{CHORES, Course, Peer};
 use crate::cell::Clocks;
@@ -18,14 +20,29 @@ pub(super) const ROUNDS_A_SAVE: u32 = 120;
 pub(super) const FEW_CONTACTS: usize = 40;
 /// Branches' shares of the world change slowly, but a peer that has just started is still learning them.
 const ROUNDS_A_WEIGHING: u32 = 10;
+/// An idle disk is woken for the clocks only once a day. They run on by the date, but for no more than a month.
+const ROUNDS_AN_IDLE_SAVE: u32 = 24 * 3600;
+/// With no player here, and no write for this long, the peer is idle.
+const IDLE_AFTER: Duration = Duration::from_secs(30);
+
+/// The last saving of the contacts and clocks.
+#[derive(Default)]
+pub(super) struct Saved {
+    round: u32,
+    contacts: Option<Hash>,
+    /// Another is due, and waits until the disk has something else to write.
+    is_put_off: bool,
+}
 
 impl Peer {
     pub(super) fn do_chores(&mut self) {
         self.env.alter(|lie, env| lie.tends(env));
         self.show_left_behind();
         self.tend_bans();
+        self.player.rest_if_unneeded(&mut self.env);
         self.overviews.forget_old_sums(self.env.net.now);
         let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;
+        net.links.set_date(net.date());
         self.allowances.forget_the_paid(net.now);
         if !self.player.is_arriving(net.now) {
             net.overlay.resume_join(net.now);
@@ -45,8 +62,11 @@ impl Peer {
             net.note(note);
         }
         net.links.set_sync(disk.sync_time(net.now));
+        let is_idle = !self.player.is_wanted() && net.now - disk.last_used() >= IDLE_AFTER;
+        net.links.set_idle(net.now, is_idle);
         self.rendezvous_peers.tend(net);
         self.gate.expire(net.now);
+        net.bundles.expire(net.now, &net.links);
         self.gossip.tend(net, disk);
         net.compare_orders();
         feeds.report_uplink(net, routes);
@@ -61,6 +81,7 @@ impl Peer {
         self.rounds += 1;
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE) {
             self.host_names.forget_who_was_told();
+            self.doors.forget_who_was_told();
             let Net { lineages, links, overlay, .. } = net;
             lineages.sweep(|peer| links.heard(peer) || overlay.is_in_touch(peer));
         }
@@ -72,7 +93,11 @@ impl Peer {
         }
         self.habit.count_round();
         let contacts = net.overlay.len() + net.overlay.crowded_out().len();
-        if self.rounds.is_multiple_of(ROUNDS_A_SAVE)
+        let is_due = self.rounds.is_multiple_of(ROUNDS_A_SAVE);
+        self.saved.is_put_off |= is_due;
+        if self.saved.is_put_off && (self.player.is_wanted() || net.now - disk.last_used() <= CHORES)
+            || is_due && self.saved.contacts != Some(digest_of_contacts(net))
+            || self.rounds - self.saved.round >= ROUNDS_AN_IDLE_SAVE
             || contacts > self.saved_contacts && self.saved_contacts < FEW_CONTACTS
             || net.overlay.address_book().len() > 2 * self.saved_addresses
         {
@@ -84,10 +109,12 @@ impl Peer {
         self.save_reach();
         self.remember((self.rounds + 1).is_multiple_of(5));
         let name = self.player.name(&self.env);
-        self.friends.tend(&mut self.env, name, self.caught_up_at);
+        if self.visitor.is_none() {
+            self.friends.tend(&mut self.env, name, self.caught_up_at);
+        }
         self.successors.tend(&mut self.env, &self.host);
         self.env.net.ask_for_providers();
-        self.host.do_chores(&mut self.env);
+        self.host.do_chores(&mut self.env, is_idle);
     }
 
     pub(super) fn remember(&mut self, thorough: bool) {
@@ -121,10 +148,18 @@ impl Peer {
         self.save_clocks();
         let Env { net, disk, .. } = &mut self.env;
         self.saved_contacts = net.overlay.len() + net.overlay.crowded_out().len();
+        self.saved = Saved { round: self.rounds, contacts: Some(digest_of_contacts(net)), is_put_off: false };
         self.saved_addresses = net.overlay.address_book().len();
         disk.put_casually(Record::Contacts, encode(&net.acquaintances()));
         disk.put_casually(Record::Habit, encode(&self.habit));
         disk.put_casually(Record::AddressBook, encode(net.overlay.address_book()));
         disk.hurry();
     }
+}
+
+/// It ignores their order, which changes whenever one of them is heard.
+fn digest_of_contacts(net: &Net) -> Hash {
+    let mut contacts = net.acquaintances();
+    contacts.sort_by_key(|contact| contact.id);
+    Hash::of(&encode(&contacts))
 }

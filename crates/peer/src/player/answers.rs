@@ -34,6 +34,12 @@ impl Player {
             Answer::Ahead(to, hint)
                 if self.cell() == Some(cell) && self.actions.is_bound_for(&env.net.world, cell, to) =>
             {
+                // The source hears first of a handover there.
+                if env.routes.hint(to).is_none_or(|known| known.epoch < hint.epoch)
+                    && env.routes.tellers.may_add(&env.net, from.id, hint.coordinator.iter())
+                {
+                    super::crossing::call_ahead(env, hint.coordinator);
+                }
                 if env.routes.vouched(now, to).is_none() {
                     env.routes.vouch(&mut env.net, to, from.id, hint);
                 }
@@ -202,7 +208,7 @@ impl Player {
         self.interrupt(env.net.now, self.cell().is_some_and(|cell| cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });
         self.session_reply.take_if(|(_, reply, _)| reply.crossings < lead.crossings);
-        env.feeds.follow(&mut env.net, lead.cell);
+        env.feeds.follow(&mut env.net, Some(lead.cell));
         self.request_session_at(request_at);
     }
 }

@@ -87,6 +87,12 @@ impl Scenario {
         }
         within("players.actions_per_s", [players.actions_per_s], RATE)?;
         within("players.affinity", [players.affinity], SHARE)?;
+        within("players.visitors", [players.visitors], SHARE)?;
+        within("peers.doors", [peers.doors], SHARE)?;
+        within("peers.door_mbit", [peers.door_mbit], 0.01..=1e6)?;
+        if players.visitors > 0.0 && peers.doors == 0.0 {
+            return Err("`players.visitors` needs `peers.doors`".into());
+        }
         within("players.zipf", [players.zipf], 0.0..=100.0)?;
         shares("players.mix", players.mix.shares().into_iter())
     }
@@ -106,6 +112,9 @@ impl Scenario {
                 Pool::Region(name) if !regions().any(|it| it.name == *name) => return lacks("region", name),
                 Pool::Continent(name) if !regions().any(|it| it.continent() == name) => {
                     return lacks("continent", name);
+                }
+                Pool::Backup if self.backup_mbit().is_none() => {
+                    return Err("`who.of` is \"backup\", but no event makes one".into());
                 }
                 Pool::Line(name) if !self.peers.lines.iter().any(|it| it.name == *name) => {
                     return Err(format!("`who.of` names the line \"{name}\", which `peers.lines` lacks"));
@@ -137,6 +146,10 @@ impl Scenario {
                 within("cores", to.cores, CORES)?;
                 within("reorder", to.reorder, SHARE)
             }
+            Kind::Backup { downlink_mbit } if self.backup_mbit() != Some(downlink_mbit) => {
+                Err("one peer makes all backups, so their `downlink_mbit` must be the same".into())
+            }
+            Kind::Backup { downlink_mbit } => within("downlink_mbit", [downlink_mbit], MBIT),
             Kind::Clock { rate, .. } => within("rate", [rate], 0.001..=1000.0),
             Kind::Scatter { .. }
             | Kind::Upgrade { .. }

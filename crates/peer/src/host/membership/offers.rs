@@ -36,8 +36,16 @@ impl Host {
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling))
             }
-            SeatTalk::PollCandidate { ahead, .. } | SeatTalk::Invite { ahead, .. }
-                if willing && !self.seats.has_room_for(env, cell, ahead) =>
+            SeatTalk::PollCandidate { ahead, sample }
+                if willing
+                    && !self.seats.has_room_for(env, cell, ahead, sample.is_some_and(|it| env.chunks.has(it))) =>
+            {
+                // The asker's other groups must then ask all the same, since we may have their chunks.
+                let ahead = if env.chunks.has_much_to_spare() { usize::MAX } else { ahead };
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
+            }
+            SeatTalk::Invite { ahead, ref chunks, .. }
+                if willing && !self.seats.has_room_for(env, cell, ahead, env.chunks.has_most(chunks)) =>
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
             }
@@ -94,18 +102,25 @@ impl Host {
             SeatTalk::Prepare { parent, .. } if willing && is_in && tree::parent(cell) == Some(parent) => {
                 self.seats.prepare(env, cell, parent, from)
             }
-            SeatTalk::Wake { parent, era, rules, voters }
+            SeatTalk::Wake { parent, era, rules, voters, is_dormant }
                 if tree::parent(cell) == Some(parent)
                     && rules <= env.game.base().version
                     && env.net.condition() != Condition::Sick =>
             {
                 let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
-                if let Some((member, seat)) = member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
+                if member.is_some() && (is_dormant || self.restoring.has(cell)) {
+                    self.wake_dormant(env, from, cell, era, voters);
+                } else if let Some((member, seat)) =
+                    member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
                     && let Some(snapshot) = newborn(env, cell, era, rules, &voters)
                 {
                     self.fill(env, cell, member, seat, snapshot);
                     if let Some((replica, &(first, _))) = self.touch(cell).zip(voters.first()) {
                         replica.group.begin_with(env.net.now, first);
+                        replica.pacing.hurry(env.net.now);
+                    }
+                    if let Some((candidate, request)) = self.seats.take_early(cell) {
+                        self.on_group(env, candidate, cell, request);
                     }
                     self.drive(env);
                 }

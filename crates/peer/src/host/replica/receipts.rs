@@ -69,16 +69,14 @@ impl Replica {
             && !group.is_halted()
             && !group.is_suspended()
             && net.condition() == Condition::Well;
-        let open = || net.links.contact(asker).filter(|_| net.links.is_warm(net.now, asker));
-        let asker = if asker == net.me.id { Some(net.me) } else { open() };
-        if let Some(asker) = asker.filter(|_| is_fit) {
+        if let Some(asker) = net.contact_at_hand(asker).filter(|_| is_fit) {
             say_fit(env, group, self.cell, (source, asker), (player, id), None);
         }
     }
 
     /// Sends what goes beside a message of the group that is leaving now.
     pub(super) fn accompany(&mut self, net: &mut Net, to: &Contact, message: &group::Message) {
-        let events = self.events_logged();
+        let said = self.last_said();
         if let Some(owed) = &mut self.owed
             && let Some(receipt) = message.receipt()
         {
@@ -90,7 +88,7 @@ impl Replica {
                 let cost = net.time_to_send(RECEIPT_BYTES * owed.watchers.len(), RECEIPT_SHARE);
                 net.receipts_sent_by = net.receipts_sent_by.max(net.now) + cost;
                 let shares = due.iter().filter_map(|it| it.share_with(&receipt)).collect();
-                let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt, shares, events));
+                let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt, shares, said));
                 owed.watchers.iter().for_each(|watcher| net.send_if_easy(watcher, receipt.clone()));
             }
         } else if let Some(coordinator) = self.awake.as_mut().and_then(|it| it.coordinator.as_mut())
