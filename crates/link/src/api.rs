@@ -76,16 +76,25 @@ pub enum Condition {
     Well,
     /// Its disk is stalled or full.
     Sick,
-    Leaving,
+    /// `rank` is one more than the highest among the partners who were leaving already. Of two leavers, both thus know which
+    /// has quit later.
+    Leaving { rank: u8 },
+}
+
+impl Condition {
+    pub fn is_leaving(self) -> bool {
+        self.goodbye_rank().is_some()
+    }
+
+    pub fn goodbye_rank(self) -> Option<u8> {
+        if let Self::Leaving { rank } = self { Some(rank) } else { None }
+    }
 }
 
 /// What a peer tells its partners, so that they can choose coordinators and relays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     pub condition: Condition,
-    /// While it is leaving: one more than the highest rank among the partners who were leaving already. Of two leavers,
-    /// both thus know which has quit later.
-    pub goodbye_rank: u8,
     pub reach: Reach,
     /// Its mean round trip to its partners, without queueing, with forwarders at their real cost, and with a handicap if
     /// it is hidden or its disk is slow. `u16::MAX` while unknown.
@@ -167,7 +176,6 @@ impl Default for Vitals {
     fn default() -> Self {
         Self {
             condition: Condition::Well,
-            goodbye_rank: 0,
             reach: Reach::Unknown,
             remoteness_ms: u16::MAX,
             delay_ms: 0,

@@ -149,7 +149,7 @@ impl Link {
 
     /// Whether it has said that it should not be given others' traffic.
     pub fn is_strained(&self) -> bool {
-        self.card.is_some_and(|card| card.vitals.is_strained() || card.vitals.condition == crate::Condition::Leaving)
+        self.card.is_some_and(|card| card.vitals.is_strained() || card.vitals.condition.is_leaving())
     }
 
     /// Whether a probe has gone unanswered since it was last heard.

@@ -45,7 +45,6 @@ const FRESH_ANSWER: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Liveness {
     pub condition: Condition,
-    pub goodbye_rank: u8,
     edition: u32,
     pub partners: Vec<Slot>,
     alarms: Bucket,
@@ -134,9 +133,8 @@ impl Links {
     pub fn say_goodbye(&mut self, now: Time) {
         let partners = self.liveness.partners.iter().map(|&slot| &self.table[slot]);
         let running = partners.filter(|link| link.health != Health::Down).filter_map(|link| link.card);
-        let leavers = running.filter(|card| card.vitals.condition == Condition::Leaving);
-        self.liveness.goodbye_rank = leavers.map(|card| card.vitals.goodbye_rank.saturating_add(1)).max().unwrap_or(0);
-        self.set_condition(now, Condition::Leaving);
+        let last = running.filter_map(|card| card.vitals.condition.goodbye_rank()).max();
+        self.set_condition(now, Condition::Leaving { rank: last.map_or(0, |rank| rank.saturating_add(1)) });
     }
 
     /// Tells our vitals to those who keep an eye on us.

@@ -21,7 +21,7 @@ use crate::link::{Link, Watch};
 use crate::table::Slot;
 use crate::timing::Timing;
 use crate::transport::Path;
-use crate::{Condition, Links, Output};
+use crate::{Links, Output};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 /// How long it may take to notice that a partition has healed, or to find a forwarder that is not strained.
@@ -71,7 +71,7 @@ impl Links {
     /// Whether a peer that is saying goodbye still speaks through us. It may have no other way to hand on its votes.
     pub fn forwards_for_a_leaver(&self, now: Time) -> bool {
         let rides = |peer| self.transport.last_forwarded(peer).is_some_and(|at| now - at < RIDE);
-        self.table.iter().map(|(_, link)| link.id()).any(|peer| self.state(peer).1 == Condition::Leaving && rides(peer))
+        self.table.iter().map(|(_, link)| link.id()).any(|peer| self.state(peer).1.is_leaving() && rides(peer))
     }
 
     /// A frame has come by another path than ours. Decides whether that is the better one.

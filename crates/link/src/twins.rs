@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use wire::Time;
 
-use crate::Condition;
 use crate::frame::{Boot, Card};
 use crate::transport::Path;
 
@@ -53,7 +52,7 @@ impl Twins {
             let until = self.heard_elsewhere.filter(|_| !self.has_said_goodbye).map(|at| at + patience);
             self.may_be_two_until = self.may_be_two_until.max(until);
         }
-        self.has_said_goodbye = card.vitals.condition == Condition::Leaving;
+        self.has_said_goodbye = card.vitals.condition.is_leaving();
         if self.are_two && self.has_said_goodbye {
             self.leaver = Some(Box::new((from, now + KEPT_FOR)));
             self.may_be_two_until = Some(now + KEPT_FOR);

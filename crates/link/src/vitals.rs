@@ -207,8 +207,7 @@ impl Links {
         let disk_ms = line.vitals.sync_ms.saturating_sub(HIDDEN_SYNC_MS);
         let parts = [line.round_trip_ms.unwrap_or(u16::MAX), handicap_ms(reach), disk_ms];
         let remoteness_ms = parts.into_iter().fold(0, u16::saturating_add);
-        let (condition, goodbye_rank) = (self.liveness.condition, self.liveness.goodbye_rank);
-        Vitals { condition, goodbye_rank, reach, remoteness_ms, ..line.vitals }
+        Vitals { condition: self.liveness.condition, reach, remoteness_ms, ..line.vitals }
     }
 
     /// Must come before anything is sent.

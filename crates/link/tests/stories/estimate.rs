@@ -81,7 +81,6 @@ fn queues_at_the_far_end_do_not_cut_the_estimate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 603")]
 fn a_sag_is_found_and_told_to_partners_within_five_seconds() {
     for queue in [50, 200, 1000] {
         let mut net = home(queue, 10_000, ms(2), ms(queue));
@@ -94,7 +93,7 @@ fn a_sag_is_found_and_told_to_partners_within_five_seconds() {
         let told: Vec<_> = (1..9).map(|n| net.nodes[n].links.vitals(net.id(0)).unwrap()).collect();
         assert!(told.iter().all(|vitals| vitals.is_strained()), "{queue}: {told:?}");
         assert!(net.nodes[0].log.iter().any(|(_, output)| *output == Output::Strained));
-        assert!(told.iter().all(|vitals| vitals.uplink_kbit < 2000), "known issue 603, {queue}: {told:?}");
+        assert!(told.iter().all(|vitals| vitals.uplink_kbit < 2000), "{queue}: {told:?}");
     }
 }
 

@@ -222,7 +222,7 @@ fn a_rider_leaves_a_strained_forwarder() {
         };
         let [first] = forwarders(&mut net)[..] else { panic!("not one forwarder") };
         match is_leaving {
-            true => net.with(first, |links, now| links.set_condition(now, Condition::Leaving)),
+            true => net.with(first, |links, now| links.set_condition(now, Condition::Leaving { rank: 0 })),
             false => net.nodes[first].other_kbit = 12_000,
         }
         net.run(ms(6000));

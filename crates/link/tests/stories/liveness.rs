@@ -170,7 +170,7 @@ fn of_two_machines_with_one_key_the_one_that_says_goodbye_is_the_one_that_is_rea
         let contact = net.nodes[friend].contact;
         net.with(new, |links, now| links.hold(now, contact));
         net.run(ms(20_000 + 370 * seed));
-        net.with(old, |links, now| links.set_condition(now, Condition::Leaving));
+        net.with(old, |links, now| links.set_condition(now, Condition::Leaving { rank: 0 }));
         net.with(old, |links, now| links.check(now, contact));
         net.run(ms(400));
         for _ in 0..5 {
@@ -194,7 +194,7 @@ fn of_two_machines_with_one_key_the_one_that_stays_is_reached_once_the_other_has
         net.twin(visitor, stayer);
         net.with(visitor, |links, now| links.hold(now, contact));
         net.run(ms(20_000 + 370 * seed));
-        net.with(visitor, |links, now| links.set_condition(now, Condition::Leaving));
+        net.with(visitor, |links, now| links.set_condition(now, Condition::Leaving { rank: 0 }));
         net.with(visitor, |links, now| links.check(now, contact));
         net.run(ms(400));
         net.pause(visitor, ms(600_000));
@@ -233,8 +233,8 @@ fn a_second_address_is_tried_when_the_first_fails() {
 #[test]
 fn a_change_of_condition_reaches_all_partners_at_once() {
     let mut net = Net::settled(9, 11);
-    net.with(0, |links, now| links.set_condition(now, Condition::Leaving));
-    let (told, leaving) = (net.now, Output::Condition { peer: net.id(0), condition: Condition::Leaving });
+    net.with(0, |links, now| links.set_condition(now, Condition::Leaving { rank: 0 }));
+    let (told, leaving) = (net.now, Output::Condition { peer: net.id(0), condition: Condition::Leaving { rank: 0 } });
     net.run(ms(20_000));
     for node in &net.nodes[1..] {
         let news: Vec<_> = node.log.iter().filter(|(_, output)| matches!(output, Output::Condition { .. })).collect();
@@ -251,7 +251,6 @@ fn remoteness_is_the_mean_round_trip_to_partners() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 604")]
 fn locations_tell_the_round_trip_between_peers_that_have_never_spoken() {
     let mut net = Net::strangers(36, 12);
     for line in 0..6 {
@@ -265,7 +264,7 @@ fn locations_tell_the_round_trip_between_peers_that_have_never_spoken() {
     let strangers = pairs.filter(|&(a, b)| !net.nodes[a].links.heard(net.id(b)));
     let miss = |(a, b)| ms(vitals(a).round_trip_ms(&vitals(b)).unwrap().into()).abs_diff(2 * net.distance(a, b));
     let most = crate::net::quantile(strangers.map(miss).collect(), 0.9);
-    assert!(most < ms(6), "known issue 604: {most:?}");
+    assert!(most < ms(6), "{most:?}");
 }
 
 #[test]

@@ -10,7 +10,6 @@
 use std::time::Duration;
 
 use group::{Configuration, Standing};
-use link::Condition;
 use overlay::LookupId;
 use wire::{CellId, Contact, MemberId, PeerId, Time};
 
@@ -96,7 +95,7 @@ fn may_host(desk: &Desk, peer: PeerId) -> bool {
     let net = &desk.env.net;
     let is_needed = || net.is_small_world() && age::is_held_back(net, desk.group);
     net.standing(peer) != Standing::Down
-        && net.vitals(peer).condition != Condition::Leaving
+        && !net.vitals(peer).condition.is_leaving()
         && !net.is_barred(peer)
         && (!net.is_too_old(peer) || is_needed())
 }

@@ -3,7 +3,7 @@
 //! That is more than who may host or route. The routing table has two places for a home, and a peer whose disk is full
 //! [stands](Net::standing) as if it were down, but either may hold what nobody else does.
 
-use link::{Condition, Health};
+use link::Health;
 use wire::{Contact, Lineage, PeerId, Set};
 
 use super::Net;
@@ -26,7 +26,7 @@ impl Net {
     }
 
     fn with_the_unlisted(&self, mut listed: Vec<Contact>) -> Vec<Contact> {
-        let stays = |&peer: &PeerId| self.is_responsive(peer) && self.links.state(peer).1 != Condition::Leaving;
+        let stays = |&peer: &PeerId| self.is_responsive(peer) && !self.links.state(peer).1.is_leaving();
         let met = self.lineages.known().take_while(|_| self.overlay.len() < SMALL_WORLD).map(Lineage::peer);
         let met = met.filter(stays).filter(|&it| self.lineages.is_admitted(it)).filter_map(|it| self.links.contact(it));
         let mut seen = Set::from_iter(listed.iter().chain([&self.me]).map(|it| it.id));

@@ -355,14 +355,14 @@ impl Net {
     pub fn standing(&self, peer: PeerId) -> Standing {
         match if peer == self.me.id { (Health::Up, self.condition()) } else { self.links.state(peer) } {
             (Health::Down, _) | (_, Condition::Sick) => Standing::Down,
-            (Health::Suspect, _) | (_, Condition::Leaving) => Standing::Doubtful,
+            (Health::Suspect, _) | (_, Condition::Leaving { .. }) => Standing::Doubtful,
             (Health::Up, Condition::Well) => Standing::Up,
         }
     }
 
     /// Whether it is saying goodbye, and so still answers.
     pub fn is_leaving(&self, peer: PeerId) -> bool {
-        self.links.state(peer) == (Health::Up, Condition::Leaving)
+        matches!(self.links.state(peer), (Health::Up, Condition::Leaving { .. }))
     }
 
     /// Whether both it and this peer are saying goodbye, and it began later.
@@ -371,7 +371,7 @@ impl Net {
     }
 
     pub fn goodbye_rank(&self, peer: PeerId) -> u8 {
-        self.vitals(peer).goodbye_rank
+        self.vitals(peer).condition.goodbye_rank().unwrap_or(0)
     }
 
     /// Until a question is answered: one, and one more for each handshake. A hidden peer's rendezvous peer is dialled first.

@@ -202,7 +202,7 @@ impl Peer {
         let served = |peer| all.iter().filter(|other| other.via.is_some_and(|via| via.id == peer)).count();
         let rank = |(place, contact): (usize, &Contact)| {
             let link::Vitals { reach, condition, .. } = net.vitals(contact.id);
-            let is_absent = place >= net.overlay.len() || condition == Condition::Leaving;
+            let is_absent = place >= net.overlay.len() || condition.is_leaving();
             let doubt = (reach != Reach::Open).then(|| Reverse(served(contact.id)));
             ((contact.via.is_some() || reach.is_hidden(), is_absent, doubt), *contact)
         };

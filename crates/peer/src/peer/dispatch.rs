@@ -96,7 +96,7 @@ impl Peer {
                     self.host.on_peer(peer, health == Health::Up);
                 }
                 link::Output::Condition { peer, condition } => {
-                    if condition == Condition::Leaving {
+                    if condition.is_leaving() {
                         net.goodbye
                             .iter_mut()
                             .for_each(|goodbye| (goodbye.overlaps, goodbye.changed_at) = (true, net.now));

@@ -38,7 +38,7 @@ impl Peer {
     pub(super) fn on_standing_shown(&mut self, from: Contact, is_news: bool) {
         let net = &mut self.env.net;
         match net.lineages.is_admitted(from.id) {
-            true if net.links.state(from.id).1 == link::Condition::Leaving => {}
+            true if net.links.state(from.id).1.is_leaving() => {}
             true => net.overlay.heard(net.now, from),
             false => admission::shut_out(net, from.id),
         }

@@ -104,7 +104,7 @@ fn is_dwindling(net: &Net, group: &Group) -> bool {
 fn strands_a_pair(net: &Net, group: &Group) -> bool {
     let states = || group.config().voters().map(|it| net.links.state(it.contact.id));
     group.has_left_an_unsettled_pair()
-        && states().all(|(_, condition)| condition != Condition::Leaving)
+        && states().all(|(_, condition)| !condition.is_leaving())
         && states().any(|(health, _)| health == Health::Down)
 }
 
@@ -139,7 +139,9 @@ impl Host {
     /// `overlaps` another, only a group counts that would stop, and only a member or a recruit. A successor counts on
     /// our vote until it has heard that we have none, and is waited for unless it has quit too.
     pub fn is_handing_on(&self, net: &Net, overlaps: bool) -> bool {
-        let has_quit = |successor: &Member| net.links.state(successor.contact.id) == (Health::Down, Condition::Leaving);
+        let has_quit = |successor: &Member| {
+            matches!(net.links.state(successor.contact.id), (Health::Down, Condition::Leaving { .. }))
+        };
         // A friend takes only a few cells at a time, and the rest have no recruit meanwhile.
         let is_filling = |net: &Net, cell| {
             net.goodbye.as_ref().is_some_and(|it| it.is_making_progress(net.now))

@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use group::{Change, Group, Member, Standing};
-use link::Condition;
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, MemberId, PeerId, Provider, Tick, Time};
 
@@ -525,7 +524,7 @@ impl Recruiter {
             }
             let lost = net.standing(recruit.contact.id) == Standing::Down
                 || net.is_unfit(recruit.contact.id)
-                || net.vitals(recruit.contact.id).condition == Condition::Leaving
+                || net.vitals(recruit.contact.id).condition.is_leaving()
                 || now - recruit.heard >= RECRUIT_SILENCE + net.slowness_of(recruit.contact.id)
                 || now - recruit.since >= RECRUIT_PATIENCE;
             if lost {

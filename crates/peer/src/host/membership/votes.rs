@@ -45,7 +45,7 @@ pub(super) fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     if peer == net.me.id {
         return None;
     }
-    let is_leaving = net.links.state(peer).1 == Condition::Leaving;
+    let is_leaving = net.links.state(peer).1.is_leaving();
     if group.is_vacant(member.id) || is_leaving || age::is_sidelined(net, group, member) {
         return Some(Loss::Certain);
     }
