@@ -11,7 +11,7 @@ use wire::{CellId, Chain, Code, Invite, Lineage, PeerId, Stub, Time};
 use crate::cell::{MAX_LABEL, tree};
 use crate::env::Env;
 use crate::lineages::Entrant;
-use crate::message::{Appended, Application, CellRequest, Ticket, Turn};
+use crate::message::{Application, CellRequest, Ticket, Turn};
 use crate::net::Net;
 
 /// Longer than a handshake and a commit take.
@@ -40,7 +40,7 @@ impl Applicant {
     pub fn new(net: &Net, invite: &Invite, name: &str) -> Option<Self> {
         let (maker, code, name) = (invite.maker()?, invite.code, name.chars().take(MAX_LABEL).collect());
         let (proof, permit) = (code.prove(net.me.id), invite.permit.clone());
-        let came_by = Appended(net.lineages.own.as_ref().and_then(Lineage::branch));
+        let came_by = net.lineages.own.as_ref().and_then(Lineage::branch);
         let application = Application {
             maker,
             code: code.id(),
@@ -99,7 +99,7 @@ impl Applicant {
         let barring = |entrant| net.lineages.expulsions.unpardoned(entrant).map(|it| it.by);
         let me = Entrant {
             key: net.me.id,
-            came_by: came_by.0.as_slice(),
+            came_by: came_by.as_slice(),
             filter: 0,
             last_expulsion: None,
             follows_undated: false,

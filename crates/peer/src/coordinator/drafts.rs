@@ -14,7 +14,7 @@ use super::trials::Trial;
 use super::{Coordinator, Desk};
 use crate::cell::{Fact, State};
 use crate::feed::{EventBatch, MAX_DRAFT_BYTES, SplitKey, seal};
-use crate::message::{Appended, Draft, Drafted, FeedTalk, Load, Message, SealedBatch, SessionReply};
+use crate::message::{Draft, Drafted, FeedTalk, Load, Message, SealedBatch, SessionReply};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -182,7 +182,7 @@ impl Coordinator {
             net.send_if_easy(voter, Message::Feed(self.cell, FeedTalk::Watchers(watchers)));
         }
         for (index, share, incarnations) in notices {
-            let notice = FeedTalk::Notify(self.epoch, index, share, Appended(incarnations));
+            let notice = FeedTalk::Notify(self.epoch, index, share, incarnations);
             net.send_if_easy(voter, Message::Feed(self.cell, notice));
         }
     }

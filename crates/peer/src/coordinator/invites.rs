@@ -86,7 +86,7 @@ impl Coordinator {
             return desk.env.net.answer(&from, self.cell, Answer::Admission(verdict));
         }
         let listed = lineage.iter().flat_map(Lineage::ancestry).flat_map(|above| invites_used(desk, above, from.id));
-        let came_by = &Vec::from_iter(listed.chain(came_by.0));
+        let came_by = &Vec::from_iter(listed.chain(came_by));
         let entrant = Entrant {
             key: from.id,
             came_by,

@@ -13,7 +13,7 @@ use super::drafts::Drafts;
 use super::replicated_view::Reach;
 use super::{EventBatch, ReplicatedView};
 use crate::cell::Events;
-use crate::message::{Appended, FeedTalk, Message, RouteTalk, SealedBatch, WordTalk};
+use crate::message::{FeedTalk, Message, RouteTalk, SealedBatch, WordTalk};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -362,7 +362,7 @@ impl Feed {
             for level in self.children.chunk_by_mut(|one, other| one.sent == other.sent) {
                 let Some(recent) = next(&level[0]) else { continue };
                 let committed = self.committed.filter(|_| self.parent.is_none() && !recent.events.is_empty());
-                let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone(), Appended(committed)));
+                let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone(), committed));
                 let care = if care == Care::Once && !recent.events.is_empty() { Care::Reliable } else { care };
                 net.spread(level.iter().map(|child| &child.contact), &batch, care);
                 level.iter_mut().for_each(|child| child.sent = Some(recent.reach()));

@@ -348,7 +348,7 @@ impl Feeds {
             FeedTalk::Renew => feed.on_renew(net.now, from.id),
             FeedTalk::Unsubscribe => feed.on_unsubscribe(from.id),
             FeedTalk::Batch(sealed, committed) => {
-                let committed = committed.0.filter(|&(epoch, _)| feed.has_latest_signer(epoch, from.id));
+                let committed = committed.filter(|&(epoch, _)| feed.has_latest_signer(epoch, from.id));
                 feed.committed = feed.committed.max(committed);
                 feed.on_batch(net, from, sealed, kept)
             }

@@ -5,8 +5,6 @@ use wire::{Branch, Chain, CodeId, Contact, Hash, PeerId, Permit, Signature, Stub
 
 use crate::cell::Expulsion;
 
-use super::Appended;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Application {
     pub maker: PeerId,
@@ -19,8 +17,7 @@ pub(crate) struct Application {
     pub pardoned: u64,
     pub ticket: Option<Ticket>,
     /// The invite by which the applicant came before.
-    #[serde(skip_serializing_if = "Appended::is_absent")]
-    pub came_by: Appended<Branch>,
+    pub came_by: Option<Branch>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

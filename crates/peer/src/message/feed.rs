@@ -4,7 +4,7 @@ use group::Receipt;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, Contact, Epoch, Hash, Index, Signature, Tick, Version};
 
-use super::{Appended, SessionReply, WordTalk};
+use super::{SessionReply, WordTalk};
 use crate::cell::Events;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub(crate) enum FeedTalk {
     Renew,
     Unsubscribe,
     /// With events, the coordinator says how far it has committed.
-    Batch(SealedBatch, #[serde(skip_serializing_if = "Appended::is_absent")] Appended<(Epoch, Index)>),
+    Batch(SealedBatch, Option<(Epoch, Index)>),
     /// `proof` is the signed batch that ends with these `events`. A coordinator needs none.
     Snapshot {
         events: Events,
@@ -42,7 +42,7 @@ pub(crate) enum FeedTalk {
     /// From the coordinator to a voter: these watchers get drafts.
     Watchers(Vec<Contact>),
     /// The same: send them your receipt, once your disk has this entry. Add the share only if you know of just these incarnations.
-    Notify(Epoch, Index, Option<KeyShare>, #[serde(skip_serializing_if = "Appended::is_absent")] Appended<[u8; 8]>),
+    Notify(Epoch, Index, Option<KeyShare>, Option<[u8; 8]>),
     /// From a voter to a watcher, and outside crowds with what its log has come to.
     Receipt(Receipt, Vec<(Index, KeyShare)>, Option<Events>),
     Word(WordTalk),

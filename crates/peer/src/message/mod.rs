@@ -4,7 +4,6 @@
 mod admission;
 mod answer;
 mod append;
-mod appended;
 mod bans;
 mod chunk;
 mod comparison;
@@ -34,7 +33,6 @@ pub(crate) use self::admission::{
 };
 pub(crate) use self::answer::{Answer, Greeting, SessionReply};
 pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
-pub(crate) use self::appended::Appended;
 pub(crate) use self::bans::{BanTalk, LeftPart};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};

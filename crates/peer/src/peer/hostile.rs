@@ -344,19 +344,13 @@ impl Peer {
                 let assign = FeedTalk::Assign { epoch, parent: me, relay: false, pass: None };
                 self.env.net.shout(&victim, &Message::Feed(cell, assign));
                 let batch = wire::encode(&EventBatch::new(epoch, after, Tick(1 << 40), Vec::new()));
-                Message::Feed(
-                    cell,
-                    FeedTalk::Batch(SealedBatch { batch, signature: None }, crate::message::Appended(None)),
-                )
+                Message::Feed(cell, FeedTalk::Batch(SealedBatch { batch, signature: None }, None))
             }
             Lie::Event(after, epoch, committed) => {
                 let assign = FeedTalk::Assign { epoch, parent: me, relay: false, pass: None };
                 self.env.net.shout(&victim, &Message::Feed(cell, assign));
                 let batch = wire::encode(&EventBatch::new(epoch, after, committed.tick, vec![committed]));
-                Message::Feed(
-                    cell,
-                    FeedTalk::Batch(SealedBatch { batch, signature: None }, crate::message::Appended(None)),
-                )
+                Message::Feed(cell, FeedTalk::Batch(SealedBatch { batch, signature: None }, None))
             }
             Lie::Usurp(member) => Message::Group(cell, group::Message::forged(member, false)),
             Lie::Dismiss(member) => Message::Group(cell, group::Message::forged(member, true)),

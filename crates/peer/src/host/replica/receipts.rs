@@ -56,7 +56,7 @@ impl Replica {
             }
             FeedTalk::Notify(epoch, index, share, incarnations) => {
                 owed.entries.drain(..(owed.entries.len() + 1).saturating_sub(MAX_OWED));
-                owed.entries.push(Notice { epoch, index, share, incarnations: incarnations.0 });
+                owed.entries.push(Notice { epoch, index, share, incarnations });
             }
             _ => {}
         }
