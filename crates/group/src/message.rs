@@ -292,7 +292,8 @@ impl Message {
             Body::Append { entries, .. } => {
                 !entries.is_empty() && self.evidence.as_ref().is_none_or(|it| it.proof.0.is_empty())
             }
-            body => matches!(body, Body::Appended { .. }),
+            // The coordinator asks again for those that it misses.
+            body => matches!(body, Body::Appended { .. } | Body::HeartbeatReply { .. } | Body::CheckpointSigned { .. }),
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use wire::{Bytes, Malformed, PeerId, Time};
 
 pub use super::datagram::SessionId;
-pub use super::quic::{INITIAL_RTT, MTU, PACKETS_PER_ACK, STREAM_WINDOW};
+pub use super::quic::{ACK_DELAY, INITIAL_RTT, MTU, PACKETS_PER_ACK, STREAM_WINDOW};
 pub use crate::Class;
 
 /// The length of an authentication tag.
@@ -64,6 +64,9 @@ pub trait Connection: Send + Sync {
 
     /// Has the next packet ask for an acknowledgment.
     fn ping(&mut self);
+
+    /// Has the next packet be an acknowledgment, if one is being delayed. Returns whether one was.
+    fn hasten_ack(&mut self) -> bool;
 
     /// Measures the round trip afresh.
     fn path_changed(&mut self, now: Time);

@@ -23,6 +23,8 @@ pub const INITIAL_RTT: Duration = Duration::from_millis(100);
 pub const STREAM_WINDOW: u32 = 128 << 10;
 /// A recruit on a thin line copies from eight holders at once, and must not spend its uplink on acknowledging them.
 pub const PACKETS_PER_ACK: u32 = 8;
+/// For an acknowledgment that has nothing to ride on. It is QUIC's default, which quinn has no setting for.
+pub const ACK_DELAY: Duration = Duration::from_millis(25);
 
 pub fn config() -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();

@@ -1,7 +1,7 @@
 //! The [`connection`](super::connection) traits, on quinn-proto.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quinn_proto::{
     ClientConfig, ConnectionError, ConnectionHandle, ConnectionId, DatagramEvent, Dir, EndpointEvent, Incoming,
@@ -117,11 +117,21 @@ struct QuinnConnection {
     /// The frames that have come, of the kinds that an open connection uses.
     frames: u64,
     has_new_streams: bool,
+    /// When the acknowledgment that was last delayed is due. quinn does not say which of its timers is the next.
+    ack_at: Option<Instant>,
 }
 
 impl QuinnConnection {
     fn boxed(shared: &Shared, (handle, quic): (ConnectionHandle, quinn_proto::Connection)) -> Box<dyn Connection> {
-        Box::new(Self { shared: shared.clone(), handle, quic, keys: None, frames: 0, has_new_streams: false })
+        Box::new(Self {
+            shared: shared.clone(),
+            handle,
+            quic,
+            keys: None,
+            frames: 0,
+            has_new_streams: false,
+            ack_at: None,
+        })
     }
 
     /// Ends the handshake. Each class gets a stream, in their order.
@@ -152,6 +162,10 @@ impl Connection for QuinnConnection {
         }
         // They are about connection ids and stateless resets, of which we use neither.
         while self.quic.poll_endpoint_events().is_some() {}
+        let ack_at = Some(instant(now + quic::ACK_DELAY));
+        if self.quic.poll_timeout() == ack_at {
+            self.ack_at = ack_at;
+        }
         let frames = self.quic.stats().frame_rx;
         let frames = frames.acks + frames.stream + frames.ping;
         std::mem::replace(&mut self.frames, frames) != frames
@@ -222,6 +236,12 @@ impl Connection for QuinnConnection {
 
     fn ping(&mut self) {
         self.quic.ping();
+    }
+
+    fn hasten_ack(&mut self) -> bool {
+        let Some(due) = self.ack_at.take().filter(|&due| self.quic.poll_timeout() == Some(due)) else { return false };
+        self.quic.handle_timeout(due);
+        true
     }
 
     fn mtu(&self) -> usize {

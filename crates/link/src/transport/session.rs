@@ -368,7 +368,9 @@ impl Session {
         load.dequeued.clear();
         let is_due = self.quic_due.take_if(|due| classes.contains(due)).is_some();
         let written = if self.is_open() { self.unload_outbox(now, classes, load)? } else { 0 };
-        if is_due || written > 0 {
+        // It would otherwise leave a moment later, in a datagram of its own. A forwarder would keep the items in QUIC's order.
+        let has_ack = !load.items.is_empty() && matches!(self.path, Path::Direct(_)) && self.quic.hasten_ack();
+        if is_due || written > 0 || has_ack {
             self.quic.transmit(now, &mut load.quic);
         }
         if !load.quic.is_empty() {

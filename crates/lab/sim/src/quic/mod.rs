@@ -236,6 +236,10 @@ impl Connection for Modelled {
         }
     }
 
+    fn hasten_ack(&mut self) -> bool {
+        self.received.hasten()
+    }
+
     fn path_changed(&mut self, _: Time) {
         self.sent.forget_round_trip();
     }

@@ -3,13 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use link::connection::{INITIAL_RTT, PACKETS_PER_ACK};
+use link::connection::{ACK_DELAY, INITIAL_RTT, PACKETS_PER_ACK};
 use wire::Time;
 
 use super::packet::Ack;
 use super::streams::{Piece, Streams};
 
-const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 const GRANULARITY: Duration = Duration::from_millis(1);
 /// A packet is lost once one that is this many later has been acknowledged.
 const PACKET_THRESHOLD: u64 = 3;
@@ -59,7 +58,7 @@ impl Received {
         if is_urgent || has_gap || self.owed >= PACKETS_PER_ACK {
             self.due = Due::Now;
         } else if self.due == Due::Never {
-            self.due = Due::At(now + MAX_ACK_DELAY);
+            self.due = Due::At(now + ACK_DELAY);
         }
     }
 
@@ -73,6 +72,14 @@ impl Received {
         }
     }
 
+    pub fn hasten(&mut self) -> bool {
+        let is_delayed = matches!(self.due, Due::At(_));
+        if is_delayed {
+            self.due = Due::Now;
+        }
+        is_delayed
+    }
+
     pub fn is_ack_due(&self) -> bool {
         self.due == Due::Now
     }
@@ -83,8 +90,8 @@ impl Received {
             return None;
         }
         (self.owed, self.reported, self.due) = (0, self.largest, Due::Never);
-        self.repeat_at = now + round_trip + MAX_ACK_DELAY;
-        let delay = (now - self.last_at).min(MAX_ACK_DELAY).as_micros() as u64 / 8;
+        self.repeat_at = now + round_trip + ACK_DELAY;
+        let delay = (now - self.last_at).min(ACK_DELAY).as_micros() as u64 / 8;
         (self.largest > 0).then_some(Ack { largest: self.largest, missing: self.missing, delay })
     }
 }
@@ -182,7 +189,7 @@ impl Sent {
 
     pub fn next_wake(&self) -> Time {
         let Some(oldest) = self.in_flight.front() else { return Time::NEVER };
-        self.lost_at(oldest).unwrap_or(self.last_at + (self.patience() + MAX_ACK_DELAY) * (1 << self.timeouts.min(16)))
+        self.lost_at(oldest).unwrap_or(self.last_at + (self.patience() + ACK_DELAY) * (1 << self.timeouts.min(16)))
     }
 
     /// Returns whether nothing is known to be lost, so that it takes a probe to find out.

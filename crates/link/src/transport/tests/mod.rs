@@ -149,6 +149,18 @@ fn packets_of_one_flush_share_a_datagram_and_a_reply_carries_the_acknowledgment(
 }
 
 #[test]
+fn an_unreliable_reply_carries_the_acknowledgment_too() {
+    let mut network = Network::connected();
+    let before = network.datagrams();
+    network.say(0, 1, 1);
+    network.run(ONE_WAY + Duration::from_millis(5));
+    network.probe(1, 0, 2);
+    network.run(5 * SECOND);
+    assert_eq!((network.numbers(1), network.numbers(0)), (vec![1], vec![2]));
+    assert_eq!(network.datagrams() - before, 2);
+}
+
+#[test]
 fn loss_costs_a_stream_neither_packets_nor_order_and_does_not_slow_a_burst() {
     let mut network = Network::connected();
     network.loss = 0.05;
