@@ -39,7 +39,6 @@ pub(crate) enum Thrift {
 }
 
 pub(crate) struct Batching {
-    prompt: Vec<MemberId>,
     /// A commit that takes longer has met a loss or a death, and needs the others.
     patience: Duration,
     /// For each of the other voters, all its appends as one.
@@ -65,6 +64,11 @@ impl Group {
         {
             self.stop_batching();
         }
+    }
+
+    /// Whether the last race has made this follower one that is sent every entry at once. Without races, none is.
+    pub fn is_prompt(&self, member: MemberId) -> bool {
+        self.reign().is_some_and(|reign| reign.prompt.contains(&member))
     }
 
     /// Takes an append into its receiver's batch, or else gives it back to be sent.
@@ -132,7 +136,7 @@ impl Group {
             || batching.last_entry - batching.since >= if reign.gap > USUAL_GAP { SPARSE_BATCH_AGE } else { BATCH_AGE };
         let overdue = reign.waiting_since().map_or(Time::NEVER, |since| since + batching.patience);
         let due = overdue.min(batching.last_entry + reign.lull());
-        if !is_full && now < due && batching.prompt.iter().all(is_up) {
+        if !is_full && now < due && reign.prompt.iter().all(is_up) {
             return due;
         }
         // Only a batch that leaves with the entry makes a fair race.
@@ -155,7 +159,7 @@ impl Group {
             }
         }
         if config.voters().count() < LEAST_VOTERS {
-            reign.thrift = Thrift::Off;
+            (reign.thrift, reign.prompt) = (Thrift::Off, Vec::new());
         } else if finishers.len() >= config.majority() {
             let up = followers().filter(|voter| peers.standing(voter.contact.id) == Standing::Up);
             let first =
@@ -165,7 +169,8 @@ impl Group {
             prompt.push(standby.filter(|it| !prompt.contains(it)).unwrap_or(finishers[config.majority() - 1]));
             let batches = followers().filter(|it| !prompt.contains(&it.id)).map(|it| (it.id, None)).collect();
             let patience = (now - *began) * 3 / 2;
-            reign.thrift = Thrift::On(Box::new(Batching { prompt, patience, batches, since: now, last_entry: now }));
+            reign.prompt = prompt;
+            reign.thrift = Thrift::On(Box::new(Batching { patience, batches, since: now, last_entry: now }));
         }
     }
 }

@@ -6,12 +6,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use wire::{Contact, Index, PeerId, PlayerId, Time};
+use wire::{Contact, Index, MemberId, PeerId, PlayerId, Time};
 
 use super::budget::PACKET_OVERHEAD;
 use super::sessions::reply_in;
 use super::trials::Trial;
-use super::{Coordinator, Desk};
+use super::{Coordinator, Desk, receipt_senders};
 use crate::cell::{Fact, State};
 use crate::feed::{EventBatch, MAX_DRAFT_BYTES, SplitKey, seal};
 use crate::message::{Draft, Drafted, FeedTalk, Load, Message, SealedBatch, SessionReply};
@@ -39,11 +39,20 @@ pub(super) struct Drafts {
     /// They get this entry's receipts only so that the voters have sessions with them afterwards.
     strangers: Vec<(Index, Contact)>,
     paid_at: Time,
-    /// The watchers as they were last named, and until when each voter need not be told again.
+    /// The watchers as they were last named, and when they were last others than before.
     named: Vec<Contact>,
-    told: Vec<(PeerId, Time)>,
-    /// When they were last others than before.
     named_at: Time,
+    senders: Vec<Sender>,
+    /// Until when those hold, and for which prompt followers.
+    chosen: (Time, Vec<MemberId>),
+}
+
+/// A follower, and the watchers to whom it sends receipts.
+struct Sender {
+    id: PeerId,
+    watchers: Vec<Contact>,
+    /// Until when it need not be told again.
+    told_until: Time,
 }
 
 /// The draft of an entry that is not yet applied.
@@ -60,6 +69,23 @@ impl Drafts {
     /// Whether the events of this entry have been sent ahead, to watchers whom the voters have had time to dial.
     pub fn has_gone_ahead(&self, index: Index, now: Time) -> bool {
         self.open.iter().any(|it| it.index == index && it.unsent.is_none()) && now - self.named_at >= TIME_TO_DIAL
+    }
+
+    fn choose_senders(&mut self, net: &Net, group: &group::Group, watchers: Vec<Contact>, is_relayed: bool) {
+        let prompt = || group.config().voters().map(|it| it.id).filter(|&it| group.is_prompt(it));
+        if self.named != watchers {
+            (self.named, self.named_at) = (watchers, net.now);
+        } else if net.now < self.chosen.0 && prompt().eq(self.chosen.1.iter().copied()) {
+            return;
+        }
+        self.chosen = (net.now + NAME_AGAIN, prompt().collect());
+        let earlier = std::mem::take(&mut self.senders);
+        for (id, watchers) in receipt_senders::choose(net, group, &self.named) {
+            // A whole subtree waits for each relay.
+            let watchers = if is_relayed { self.named.clone() } else { watchers };
+            let told = earlier.iter().find(|it| it.id == id && it.watchers == watchers);
+            self.senders.push(Sender { id, watchers, told_until: told.map_or(net.now, |it| it.told_until) });
+        }
     }
 }
 
@@ -158,7 +184,13 @@ impl Coordinator {
     }
 
     /// Asks the voter at `place` for receipts, if this message to it has entries whose drafts wait for some.
-    pub fn notify_with(&mut self, net: &mut Net, (voter, place): (&Contact, u8), message: &group::Message) {
+    pub fn notify_with(
+        &mut self,
+        net: &mut Net,
+        group: &group::Group,
+        (voter, place): (&Contact, u8),
+        message: &group::Message,
+    ) {
         let notice = |index| match self.drafts.open.iter().find(|it| it.index == index) {
             Some(open) => Some((index, open.key.as_ref().map(|key| key.share(place)), open.incarnations)),
             None => self.drafts.strangers.iter().any(|&(with, _)| with == index).then_some((index, None, None)),
@@ -171,15 +203,12 @@ impl Coordinator {
                 watchers.push(stranger);
             }
         }
-        let Drafts { named, told, named_at, .. } = &mut self.drafts;
-        if *named != watchers {
-            *named_at = net.now;
-        }
-        told.retain(|&(_, until)| net.now < until && *named == watchers);
-        if told.iter().all(|&(it, _)| it != voter.id) {
-            told.push((voter.id, net.now + NAME_AGAIN));
-            named.clone_from(&watchers);
-            net.send_if_easy(voter, Message::Feed(self.cell, FeedTalk::Watchers(watchers)));
+        self.drafts.choose_senders(net, group, watchers, self.audience.has_relays());
+        let sender = self.drafts.senders.iter_mut().find(|it| it.id == voter.id && !it.watchers.is_empty());
+        let Some(sender) = sender else { return };
+        if net.now >= sender.told_until {
+            sender.told_until = net.now + NAME_AGAIN;
+            net.send_if_easy(voter, Message::Feed(self.cell, FeedTalk::Watchers(sender.watchers.clone())));
         }
         for (index, share, incarnations) in notices {
             let notice = FeedTalk::Notify(self.epoch, index, share, incarnations);

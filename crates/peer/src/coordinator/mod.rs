@@ -26,6 +26,7 @@ mod outbox;
 mod proposals;
 mod queue;
 mod rationing;
+mod receipt_senders;
 mod reservations;
 mod sessions;
 mod snapshots;

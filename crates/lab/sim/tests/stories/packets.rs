@@ -111,6 +111,28 @@ fn events_that_have_gone_ahead_in_a_draft_get_no_second_copy() {
 }
 
 #[test]
+fn voters_whose_receipts_would_come_last_send_none() {
+    let (mut sim, guest, coordinator) = lone_guest();
+    let slow = Vec::from_iter(sim.voters(CellId(1)).into_iter().filter(|&it| it != coordinator).take(3));
+    slow.iter().for_each(|&voter| sim.condition(voter, |line| line.fsync = Duration::from_millis(55)));
+    talk(&mut sim, guest, 60);
+    let senders = Arc::new(Mutex::new(Vec::new()));
+    let heard = senders.clone();
+    sim.intercept(move |_, from, to, packet| {
+        let message = packet.head.strip_prefix(&[0]).filter(|_| to == guest).and_then(peer::hostile::kinds_of);
+        if message.is_some_and(|(kinds, _)| kinds.iter().any(|it| it == "FeedTalk Receipt")) {
+            heard.lock().unwrap().push(from);
+        }
+        Verdict::Pass
+    });
+    talk(&mut sim, guest, 40);
+    let senders = std::mem::take(&mut *senders.lock().unwrap());
+    assert!(senders.len() >= 4 * 40, "{} receipts", senders.len());
+    assert!(senders.iter().all(|it| !slow.contains(it)), "{senders:?}, of whom {slow:?} are slow");
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn a_coordinator_is_not_woken_by_the_deadlines_of_entries_that_are_long_committed() {
     let (mut sim, guest, coordinator) = lone_guest();
     let look = |sim: &Sim| sim.peer(coordinator).map(|it| (it.next_wake(), it.usage())).unwrap();

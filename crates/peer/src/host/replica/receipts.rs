@@ -96,7 +96,7 @@ impl Replica {
         } else if let Some(coordinator) = self.awake.as_mut().and_then(|it| it.coordinator.as_mut())
             && let Some(place) = self.group.config().voters().position(|voter| voter.contact.id == to.id)
         {
-            coordinator.notify_with(net, (to, place as u8), message);
+            coordinator.notify_with(net, &self.group, (to, place as u8), message);
         }
     }
 }
