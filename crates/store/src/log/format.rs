@@ -119,15 +119,25 @@ impl Salt {
     /// The frame that holds `body` at `offset`.
     pub fn frame(self, offset: u64, body: &[u8]) -> io::Result<Vec<u8>> {
         let len = u32::try_from(body.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
-        let body = &self.masked(offset, body.to_vec());
-        let checksum = xxh3_64_with_seed(body, self.0);
-        Ok([&len.to_le_bytes()[..], &self.check(offset, len), &checksum.to_le_bytes(), body].concat())
+        // With room for the watermark that follows a commit.
+        let mut frame =
+            Vec::with_capacity(if body.is_empty() { SEAL as usize } else { 2 * HEAD + body.len() + SECTOR });
+        frame.extend(len.to_le_bytes().into_iter().chain(self.check(offset, len)).chain([0; 8]));
+        frame.extend_from_slice(body);
+        let (head, body) = frame.split_at_mut(HEAD);
+        self.mask(offset, body);
+        head[8..].copy_from_slice(&xxh3_64_with_seed(body, self.0).to_le_bytes());
+        Ok(frame)
     }
 
     /// The body of the frame at `offset`, if a sound one is there.
     pub fn body_at(self, file: &impl Medium, offset: u64) -> io::Result<Option<Vec<u8>>> {
         let mut body = Vec::new();
-        Ok(self.read_frame(file, offset, &mut body)?.then(|| self.masked(offset, body)))
+        if !self.read_frame(file, offset, &mut body)? {
+            return Ok(None);
+        }
+        self.mask(offset, &mut body);
+        Ok(Some(body))
     }
 
     /// Whether a sound frame is at `offset`. If so, `body` has its body as it is stored.
@@ -158,12 +168,15 @@ impl Salt {
     }
 
     /// Masking twice gives the bytes back.
-    fn masked(self, offset: u64, mut body: Vec<u8>) -> Vec<u8> {
-        for (word, at) in body.chunks_mut(8).zip((offset..).step_by(8)) {
-            let mask = xxh3_64_with_seed(&at.to_le_bytes(), self.0).to_le_bytes();
-            word.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+    fn mask(self, offset: u64, body: &mut [u8]) {
+        let mask = |word: usize| xxh3_64_with_seed(&(offset + 8 * word as u64).to_le_bytes(), self.0);
+        let (words, rest) = body.as_chunks_mut::<8>();
+        for (number, word) in words.iter_mut().enumerate() {
+            *word = (u64::from_le_bytes(*word) ^ mask(number)).to_le_bytes();
         }
-        body
+        for (byte, mask) in rest.iter_mut().zip(mask(words.len()).to_le_bytes()) {
+            *byte ^= mask;
+        }
     }
 
     fn length(self, offset: u64, head: &[u8; HEAD]) -> Option<usize> {
@@ -179,9 +192,10 @@ impl Salt {
 
 /// It is padded so that its frame, at `offset`, ends with a sector.
 pub fn body(edits: &[Edit], offset: u64) -> Bytes {
-    let body = wire::encode(edits);
-    let end = offset as usize + HEAD + body.len();
-    [&body[..], &vec![0; end.next_multiple_of(SECTOR) - end]].concat().into()
+    let (encoded, start) = (wire::encode(edits), offset as usize + HEAD);
+    let mut body = vec![0; (start + encoded.len()).next_multiple_of(SECTOR) - start];
+    body[..encoded.len()].copy_from_slice(&encoded);
+    body.into()
 }
 
 pub fn edits(body: &[u8]) -> Result<Vec<Edit>, Malformed> {
