@@ -73,6 +73,9 @@ impl Links {
         let inward = echo.round_trip.saturating_sub(link.timing.floor()? + excess + lateness);
         if let Some(queue) = self.downlink.take_sample(now, link.id(), inward) {
             self.uplink.foreign_delay.note(now, queue);
+            if millis(queue) / 2 > self.line.told.delay_ms {
+                self.review_uplink(now);
+            }
         }
         if self.probing.hides(echo.sent) {
             return None;
