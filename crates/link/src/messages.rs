@@ -9,7 +9,7 @@ use crate::frame::{self, Frame, MAX_WRAPPING, Trial};
 use crate::inquiry::Cause;
 use crate::link::Link;
 use crate::table::Slot;
-use crate::transport::{Arrival, Path};
+use crate::transport::{Arrival, HANDSHAKE_TIMEOUT, Path};
 use crate::{Class, Links, MAX_CALLERS, MAX_MESSAGE, Output, Traced};
 
 /// Somebody whom we keep sending to, and who never has cause to answer, is probed this often.
@@ -123,7 +123,9 @@ impl Links {
     }
 
     fn arrive(&mut self, now: Time, Arrival { from, path, is_first, is_validated, echo, packets }: Arrival) {
-        if self.uplink.hear(now) {
+        // One session that outlives a full router must not hide that no other can open.
+        let shows_room = is_first || echo.is_some_and(|echo| echo.round_trip < HANDSHAKE_TIMEOUT);
+        if shows_room && self.uplink.hear(now) {
             self.probe_soon(now);
             self.review_uplink(now);
         }

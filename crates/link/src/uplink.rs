@@ -118,7 +118,7 @@ enum Queue {
     Foreign,
 }
 
-/// The time since any session last brought something.
+/// The time since a session last opened, or an exchange was quick enough for one to.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Silence {
     /// It is short, or nothing suggests that we are its cause.
@@ -291,7 +291,7 @@ impl Uplink {
         }
     }
 
-    /// A session has brought something. Returns whether the estimate had been cut for want of that.
+    /// Ends a [`Silence`]. Returns whether the estimate had been cut for want of that.
     pub fn hear(&mut self, now: Time) -> bool {
         matches!(std::mem::replace(&mut self.silence, (Silence::Harmless, now)).0, Silence::Cut | Silence::Deep)
     }
