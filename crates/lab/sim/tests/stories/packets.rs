@@ -128,7 +128,9 @@ fn voters_whose_receipts_would_come_last_send_none() {
     talk(&mut sim, guest, 40);
     let senders = std::mem::take(&mut *senders.lock().unwrap());
     assert!(senders.len() >= 4 * 40, "{} receipts", senders.len());
-    assert!(senders.iter().all(|it| !slow.contains(it)), "{senders:?}, of whom {slow:?} are slow");
+    // The standby gets every entry at once, however slow it is.
+    let slow_senders = Vec::from_iter(slow.iter().filter(|it| senders.contains(it)));
+    assert!(slow_senders.len() <= 1, "{slow_senders:?} have sent some");
     sim.assert_promises_kept();
 }
 
