@@ -1,7 +1,7 @@
 //! The [`connection`](super::connection) traits, on quinn-proto.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quinn_proto::{
     ClientConfig, ConnectionError, ConnectionHandle, ConnectionId, DatagramEvent, Dir, EndpointEvent, Incoming,
@@ -118,7 +118,7 @@ struct QuinnConnection {
     frames: u64,
     has_new_streams: bool,
     /// When the acknowledgment that was last delayed is due. quinn does not say which of its timers is the next.
-    ack_at: Option<Instant>,
+    ack_at: Option<Time>,
 }
 
 impl QuinnConnection {
@@ -162,9 +162,8 @@ impl Connection for QuinnConnection {
         }
         // They are about connection ids and stateless resets, of which we use neither.
         while self.quic.poll_endpoint_events().is_some() {}
-        let ack_at = Some(instant(now + quic::ACK_DELAY));
-        if self.quic.poll_timeout() == ack_at {
-            self.ack_at = ack_at;
+        if self.quic.poll_timeout() == Some(instant(now + quic::ACK_DELAY)) {
+            self.ack_at = Some(now + quic::ACK_DELAY);
         }
         let frames = self.quic.stats().frame_rx;
         let frames = frames.acks + frames.stream + frames.ping;
@@ -239,8 +238,8 @@ impl Connection for QuinnConnection {
     }
 
     fn hasten_ack(&mut self) -> bool {
-        let Some(due) = self.ack_at.take().filter(|&due| self.quic.poll_timeout() == Some(due)) else { return false };
-        self.quic.handle_timeout(due);
+        let Some(due) = self.ack_at.take().filter(|&due| self.next_wake() == due) else { return false };
+        self.tick(due);
         true
     }
 
