@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use wire::{Contact, Index, MemberId, PeerId, PlayerId, Time};
 
-use super::budget::PACKET_OVERHEAD;
+use super::pacing::PACKET_OVERHEAD;
 use super::sessions::reply_in;
 use super::trials::Trial;
 use super::{Coordinator, Desk, receipt_senders};
 use crate::cell::{Fact, State};
-use crate::feed::{EventBatch, MAX_DRAFT_BYTES, SplitKey, seal};
-use crate::message::{Draft, Drafted, FeedTalk, Load, Message, SealedBatch, SessionReply};
+use crate::feed::{EventBatch, MAX_DRAFT_BYTES, Place, SplitKey, seal};
+use crate::message::{Draft, Drafted, FeedTalk, Load, Message, SealedBatch};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -35,7 +35,7 @@ pub(super) struct Drafts {
     pub ahead: Option<Box<State>>,
     open: VecDeque<Open>,
     /// For the travellers whom those entries take in.
-    replies: Vec<(Index, PlayerId, Box<SessionReply>)>,
+    replies: Vec<(Index, PlayerId, Drafted)>,
     /// They get this entry's receipts only so that the voters have sessions with them afterwards.
     strangers: Vec<(Index, Contact)>,
     paid_at: Time,
@@ -61,11 +61,17 @@ struct Open {
     /// It waits here until our own disk has its entry.
     unsent: Option<Drafted>,
     key: Option<SplitKey>,
+    /// Of the view after it.
+    digest: Option<[u8; 16]>,
     /// Those that we knew of as we split the key.
     incarnations: Option<[u8; 8]>,
 }
 
 impl Drafts {
+    pub fn digest_after(&self, index: Index) -> Option<[u8; 16]> {
+        self.open.iter().find(|it| it.index == index)?.digest
+    }
+
     /// Whether the events of this entry have been sent ahead, to watchers whom the voters have had time to dial.
     pub fn has_gone_ahead(&self, index: Index, now: Time) -> bool {
         self.open.iter().any(|it| it.index == index && it.unsent.is_none()) && now - self.named_at >= TIME_TO_DIAL
@@ -114,7 +120,7 @@ impl Coordinator {
         let bytes_a_second = watchers * self.audience.stream_kbit as usize * 1000 / 8;
         self.relief.is_none()
             && !self.audience.lacks_usual_rate()
-            && self.capacity.load() == Load::Light
+            && self.load() == Load::Light
             && net.time_to_send(bytes_a_second, SHARE) <= Duration::from_secs(1)
     }
 
@@ -133,7 +139,9 @@ impl Coordinator {
             return None;
         }
         let mut batch = EventBatch::new(self.epoch, before, tick, applied.events);
-        batch.digest = self.audience.has_relays().then(|| EventBatch::digest_of(&ahead.game.cell().view()));
+        batch.place = (self.audience.len() >= CROWD).then(|| Place::of(index, ahead, desk.group));
+        let digest = self.audience.has_relays().then(|| EventBatch::digest_of(&ahead.game.cell().view()));
+        batch.digest = digest;
         let SealedBatch { batch, signature } = seal(&env.net, self.cell, &batch, batch.digest.is_some());
         if batch.len() > MAX_DRAFT_BYTES {
             return None;
@@ -145,13 +153,14 @@ impl Coordinator {
             None => (Drafted::Batch(batch), None),
         };
         let incarnations = key.as_ref().and_then(|_| desk.group.known_incarnations());
-        self.drafts.open.push_back(Open { index, unsent: Some(content), key, incarnations });
-        for fact in applied.facts {
-            if let Fact::Arrived(player) = fact
+        self.drafts.open.push_back(Open { index, unsent: Some(content), key, digest, incarnations });
+        for fact in &applied.facts {
+            if let Fact::Arrived(player) = *fact
                 && let Some((_, session)) = ahead.session(player).filter(|_| !self.audience.has_relays())
+                && let Some(digest) = ahead.digest_answers(&applied.facts)
             {
                 let reply = reply_in(desk, ahead, player, session, Index(0));
-                self.drafts.replies.push((index, player, Box::new(reply)));
+                self.drafts.replies.push((index, player, Drafted::Reply(Box::new(reply), digest)));
             }
         }
         Some(())
@@ -173,7 +182,7 @@ impl Coordinator {
             |index, content| Message::Feed(cell, FeedTalk::Draft(own.up_to(index), Draft { majority, content }));
         for (index, player, reply) in Vec::from_iter(self.drafts.replies.extract_if(.., |it| it.0 <= own.index)) {
             if let Some(traveller) = self.drafted_to(desk.env.net.me).find(|it| it.id == player) {
-                desk.env.net.send_if_easy(&traveller, draft(index, Drafted::Reply(reply)));
+                desk.env.net.send_if_easy(&traveller, draft(index, reply));
             }
         }
         let written = self.drafts.open.iter_mut().take_while(|it| it.index <= own.index);

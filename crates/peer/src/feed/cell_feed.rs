@@ -8,12 +8,12 @@ use group::Era;
 use link::{Care, Class};
 use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, Index, PeerId, Signature, Tick, Time, Version, decode, encode};
 
-use super::agreement::{Agreement, Held};
+use super::agreement::{Agreement, Held, send_joint};
 use super::drafts::Drafts;
 use super::replicated_view::Reach;
 use super::{EventBatch, ReplicatedView};
 use crate::cell::Events;
-use crate::message::{FeedTalk, Message, RouteTalk, SealedBatch, WordTalk};
+use crate::message::{FeedTalk, JointWord, KeyTag, Message, RouteTalk, SealedBatch, WordTalk};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -60,6 +60,8 @@ pub(super) struct Feed {
     pub pass: Option<Box<Signature>>,
     /// Our uplink, as the coordinator last heard of it.
     pub told_kbit: u32,
+    /// And the datagrams a second that we have time for.
+    pub told_per_s: u32,
     pub until: Time,
     /// The latest coordinators, whose word and signature count.
     signers: VecDeque<(Epoch, PeerId)>,
@@ -84,6 +86,8 @@ pub(super) struct Feed {
     /// When the parent was last heard, and the usual gap.
     pub heard: Time,
     gap: Duration,
+    /// Of its silence, since then.
+    pub complaints: u32,
 }
 
 pub(super) struct Child {
@@ -96,6 +100,8 @@ pub(super) struct Child {
     sent: Option<Reach>,
     /// Until when a snapshot or an attachment may still be on its way to it.
     served_until: Time,
+    /// Until then, a batch that is sent only once might overtake those that it has asked for.
+    caught_up_at: Time,
 }
 
 pub(crate) fn seal(net: &Net, cell: CellId, batch: &EventBatch, signed: bool) -> SealedBatch {
@@ -122,6 +128,7 @@ impl Feed {
             relay: false,
             pass: None,
             told_kbit: net.links.own_vitals().uplink_kbit,
+            told_per_s: u16::MAX.into(),
             until: now + LEASE,
             signers: VecDeque::new(),
             children: Vec::new(),
@@ -136,7 +143,8 @@ impl Feed {
             pour_at: Time::NEVER,
             reattach_at: now,
             heard: now,
-            gap: PATIENCE.1,
+            gap: PATIENCE.0,
+            complaints: 0,
         }
     }
 
@@ -160,9 +168,10 @@ impl Feed {
         if self.parent.is_none_or(|parent| self.is_signer(parent.id)) {
             return Time::NEVER;
         }
-        self.heard
-            + (self.gap * 5).clamp(PATIENCE.0, PATIENCE.1)
-            + if self.relay { Duration::ZERO } else { LEAF_PATIENCE }
+        let patience = (self.gap * 5).clamp(PATIENCE.0, PATIENCE.1).max(self.gap.min(PATIENCE.1) * 2)
+            + if self.relay { Duration::ZERO } else { LEAF_PATIENCE };
+        // If it is the coordinator that is slow, the whole crowd complains.
+        self.heard + patience * (1 << self.complaints.min(3))
     }
 
     pub fn is_signer(&self, peer: PeerId) -> bool {
@@ -193,16 +202,24 @@ impl Feed {
         if self.signers.front().is_none_or(|&(latest, _)| latest < epoch) {
             // Its versions are given out again in a later era.
             self.replicated.take_if(|replicated| Era::of(replicated.epoch) < Era::of(epoch));
+            if coordinator != net.me.id {
+                self.drop_unconfirmed_view();
+            }
             self.signers.truncate(2);
             // They may be why it was replaced.
             self.agreement.take_held();
             self.signers.push_front((epoch, coordinator));
             // The silence was not our parent's fault.
-            self.heard = net.now;
+            (self.heard, self.complaints) = (net.now, 0);
             for (from, sealed) in std::mem::take(&mut self.unvouched) {
                 self.on_batch(net, from, sealed, attachment);
             }
         }
+    }
+
+    /// At a change of coordinator. The last one may have made it from a faulty state, and been replaced for that.
+    pub fn drop_unconfirmed_view(&mut self) {
+        self.replicated.take_if(|it| !it.is_confirmed && !self.relay);
     }
 
     pub fn on_assign(
@@ -226,6 +243,7 @@ impl Feed {
             {
                 net.send(&dropped, Message::Feed(self.cell, FeedTalk::Unsubscribe));
             }
+            self.complaints = 0;
             // The new parent needs a handshake and a round trip before it can be heard.
             self.heard = net.now + PATIENCE.1 + 3 * Duration::from_millis(net.links.own_vitals().delay_ms.into());
         } else if relay && net.now - self.heard < PATIENCE.0 {
@@ -300,7 +318,9 @@ impl Feed {
         let served_until = earlier.as_ref().map_or(net.now, |earlier| earlier.served_until);
         let newcomer = earlier.is_none();
         let attachment = earlier.filter(|_| net.now < served_until).map_or(attachment, |earlier| earlier.attachment);
-        let child = Child { contact: from, until: net.now + LEASE, attachment, newcomer, sent, served_until };
+        let caught_up_at = net.now + SUBSCRIBE_AGAIN;
+        let child =
+            Child { contact: from, until: net.now + LEASE, attachment, newcomer, sent, served_until, caught_up_at };
         self.children.insert(if relay { 0 } else { self.children.len() }, child);
         if root && sent.zip(self.replicated.as_ref()).is_some_and(|((have, _), it)| have < it.version) {
             self.agreement.pass_on(net, self.cell, &from, Care::Reliable);
@@ -352,6 +372,9 @@ impl Feed {
         let Some(replicated) = &self.replicated else { return };
         for child in &mut self.children {
             child.sent.take_if(|(version, _)| *version < replicated.oldest());
+            if child.caught_up_at <= net.now {
+                child.caught_up_at = Time(0);
+            }
         }
         let next = |child: &Child| replicated.beyond(child.sent?);
         while self.children.iter().any(|child| next(child).is_some()) {
@@ -359,11 +382,16 @@ impl Feed {
                 self.pour_at = net.now + POUR_AGAIN;
                 break;
             }
-            for level in self.children.chunk_by_mut(|one, other| one.sent == other.sent) {
+            for level in self
+                .children
+                .chunk_by_mut(|one, other| (one.sent, one.caught_up_at) == (other.sent, other.caught_up_at))
+            {
                 let Some(recent) = next(&level[0]) else { continue };
                 let committed = self.committed.filter(|_| self.parent.is_none() && !recent.events.is_empty());
                 let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone(), committed));
-                let care = if care == Care::Once && !recent.events.is_empty() { Care::Reliable } else { care };
+                let is_in_turn = recent.reach() == replicated.reach() && net.now >= level[0].caught_up_at;
+                let can_be_missed = recent.events.is_empty() || recent.sealed.signature.is_some() && is_in_turn;
+                let care = if care == Care::Once && !can_be_missed { Care::Reliable } else { care };
                 net.spread(level.iter().map(|child| &child.contact), &batch, care);
                 level.iter_mut().for_each(|child| child.sent = Some(recent.reach()));
             }
@@ -394,7 +422,7 @@ impl Feed {
 
     pub fn on_batch(&mut self, net: &mut Net, from: Contact, sealed: SealedBatch, attachment: Option<Hash>) {
         if !self.is_fed_by(from.id) {
-            return net.send(&from, Message::Feed(self.cell, FeedTalk::Unsubscribe));
+            return net.send_once(&from, Message::Feed(self.cell, FeedTalk::Unsubscribe));
         }
         let overdue = net.now >= self.subscribed + SUBSCRIBE_AGAIN;
         let Some(batch) = self.open(net, from.id, &sealed) else {
@@ -409,11 +437,13 @@ impl Feed {
             if self.early.len() == MAX_EARLY {
                 self.early.remove(0);
             }
+            // A crowd's batches are sent only once.
+            let is_lost = self.early.is_empty() && sealed.signature.is_some() && self.outgoing.is_none();
             self.early.push((batch, sealed));
             // A parent sends what we lack first, unless that is a snapshot on its way or cannot be checked.
             match &self.replicated {
                 Some(_) if is_held => self.hear(net, from.id),
-                Some(replicated) if overdue => {
+                Some(replicated) if overdue || is_lost => {
                     self.subscribe(net, Some(replicated.version).filter(|_| self.early.len() == 1), attachment)
                 }
                 Some(_) => {}
@@ -436,9 +466,16 @@ impl Feed {
             Some(signature) => parent.id.signed(SIGNED_BATCH, &signed_form(net, self.cell, &sealed.batch), signature),
             None => self.children.is_empty(),
         };
+        // A crowd's watcher holds nothing, since the batch that follows comes without words.
+        let is_borne_out = |batch: &EventBatch| {
+            let shown = self.replicated.as_ref().map(|it| self.agreement.end(it.events()));
+            !self.believes_its_root(sealed.signature.is_some())
+                || shown.is_some_and(|shown| self.agreement.bears_out(shown, batch, parent.id))
+        };
         if let Some(batch) = self.open(net, parent.id, &sealed)
             && self.is_next(&batch)
             && !self.holds(&batch)
+            && is_borne_out(&batch)
             && can_pass_on()
         {
             self.hear(net, parent.id);
@@ -450,8 +487,11 @@ impl Feed {
     fn hear(&mut self, net: &mut Net, from: PeerId) {
         if self.parent.is_some_and(|parent| parent.id == from) {
             self.gap = (self.gap * 3 + (net.now - self.heard)) / 4;
-            self.heard = net.now;
-            self.outgoing.take().inspect(|former| net.send(former, Message::Feed(self.cell, FeedTalk::Unsubscribe)));
+            (self.heard, self.complaints) = (net.now, 0);
+            if let Some(former) = self.outgoing.take() {
+                // If this is lost, its next batch brings another.
+                net.send_once(&former, Message::Feed(self.cell, FeedTalk::Unsubscribe));
+            }
         }
     }
 
@@ -477,18 +517,27 @@ impl Feed {
         self.replicated.as_ref().is_some_and(|it| it.view.population() >= least)
     }
 
+    /// A relay without a player shows nobody anything, and its children judge for themselves.
+    fn believes_its_root(&self, is_signed: bool) -> bool {
+        self.parent.is_some() && (self.is_crowd(is_signed) || self.relay && !self.is_followed)
+    }
+
     /// Takes a batch, and passes it on once a majority bears it out. If it `is_drafted`, the children will most likely have its
     /// events before it comes.
     pub fn publish(&mut self, net: &mut Net, batch: EventBatch, sealed: SealedBatch, is_drafted: bool) {
         let Some(shown) = self.replicated.as_ref().filter(|_| self.is_next(&batch)).map(|it| it.events()) else {
             return;
         };
-        // A relay without a player shows nobody anything, and its children judge for themselves.
-        let needs_no_words = self.is_crowd(sealed.signature.is_some()) || self.relay && !self.is_followed;
+        // What follows it then seems to follow a gap, and brings a fresh view. The player's request for that shows the fork.
+        let is_of_a_successor = self.replicated.as_ref().is_some_and(|it| it.epoch < batch.epoch);
+        if is_of_a_successor && self.parent.is_some() && batch.contradicts(self.agreement.end(shown)) {
+            return;
+        }
+        let needs_no_words = self.believes_its_root(sealed.signature.is_some());
         let held = Held { batch, sealed, is_drafted };
         if needs_no_words {
             for held in self.agreement.take_held().into_iter().chain([held]) {
-                self.show(net, held, false);
+                self.show(net, held, None);
             }
         } else if !self.agreement.is_full() {
             self.agreement.hold(shown, held);
@@ -502,35 +551,54 @@ impl Feed {
         let is_root = self.parent.is_none();
         let teller = if is_root { Some(net.me.id) } else { self.signers.front().map(|&(_, signer)| signer) };
         let agreed = self.agreement.agreed(net, self.cell, teller).unwrap_or(shown);
-        let released = self.agreement.release(agreed);
-        let first_with_events = released.iter().position(|it| it.batch.version() > shown).filter(|_| is_root);
-        for (place, held) in released.into_iter().enumerate() {
-            self.show(net, held, Some(place) == first_with_events);
+        let (released, mut unsent_words) = self.agreement.release(agreed);
+        for held in released {
+            let needs_words =
+                is_root && held.batch.version() > shown && !self.is_crowd(held.sealed.signature.is_some());
+            self.show(net, held, unsent_words.take_if(|_| needs_words));
         }
         if is_root || self.is_followed {
             self.agreement.expect_words(net.now);
         }
     }
 
-    fn show(&mut self, net: &mut Net, Held { batch, sealed, is_drafted }: Held, with_words: bool) {
+    /// The children get the voters' words on `words_on` beside it.
+    fn show(&mut self, net: &mut Net, Held { batch, sealed, is_drafted }: Held, words_on: Option<Events>) {
         let Some(replicated) = self.replicated.as_mut() else { return };
         let care = match replicated.view.population() {
+            // The children's acknowledgments would be a third of a parent's work. One that misses a batch asks for it.
+            CROWD.. if net.wait().is_zero() => Care::Once,
             QUIET_CELL.. => Care::Reliable,
             // The next tick makes up for a lost one.
             _ if batch.version() == batch.after => Care::Once,
             _ if is_drafted => Care::TwiceIfLossy,
             _ => Care::Twice,
         };
+        self.committed = self.committed.max(batch.place.as_ref().map(|it| (batch.epoch, it.index)));
         replicated.take(batch, sealed);
         replicated.forget_old(!self.children.is_empty());
-        if with_words {
-            let mut watchers = Vec::from_iter(self.children.iter().filter(|it| it.sent.is_some()).map(|it| it.contact));
-            let mut waiting = self.agreement.waiting(net);
-            waiting.retain(|it| watchers.iter().all(|child| child.id != it.id));
-            watchers.append(&mut waiting);
-            watchers.iter().for_each(|watcher| self.agreement.pass_on(net, self.cell, watcher, care));
+        if let Some(events) = words_on {
+            let joint = self.agreement.joint_word(net.me.id, events);
+            let children = Vec::from_iter(self.children.iter().filter(|it| it.sent.is_some()).map(|it| it.contact));
+            for child in &children {
+                self.agreement.pass_down(net, self.cell, child, joint.as_ref(), care);
+            }
+            for watcher in
+                self.agreement.waiting(net).iter().filter(|it| children.iter().all(|child| child.id != it.id))
+            {
+                self.agreement.pass_on(net, self.cell, watcher, care);
+            }
         }
         self.pour(net, care);
+    }
+
+    /// Gives each child its own code, and those of the players who hang further down.
+    pub fn relay_word(&self, net: &mut Net, config: Index, word: &JointWord) {
+        let known = Vec::from_iter(self.children.iter().map(|it| it.contact.id).chain([net.me.id]).map(KeyTag::of));
+        for Child { contact, .. } in &self.children {
+            let part = word.only_for(|tag| tag == KeyTag::of(contact.id) || !known.contains(&tag));
+            send_joint(net, self.cell, contact, (config, part), Care::Reliable);
+        }
     }
 
     /// Asks for the words that held events lack, if it is time to.

@@ -5,6 +5,7 @@ mod admission;
 mod answer;
 mod append;
 mod bans;
+mod bundle;
 mod chunk;
 mod comparison;
 mod copies;
@@ -34,6 +35,7 @@ pub(crate) use self::admission::{
 pub(crate) use self::answer::{Answer, Greeting, SessionReply};
 pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
 pub(crate) use self::bans::{BanTalk, LeftPart};
+pub(crate) use self::bundle::{Bundle, Item};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
@@ -52,7 +54,7 @@ pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) use self::vetting::VettingTalk;
-pub(crate) use self::word::{Code, CodedWord, KeyTag, WordTalk};
+pub(crate) use self::word::{Code, CodedWord, JointWord, KeyTag, Said, WordTalk};
 pub(crate) use crate::cell::{BanPage, Expulsion, KeyPrefix, Ruling};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +95,7 @@ pub(crate) enum Message {
     Signing(CellId, SigningTalk),
     Overview(OverviewTalk),
     Vetting(CellId, VettingTalk),
+    Bundle(Bundle),
 }
 
 /// What a sender must have shown for its message to count.
@@ -128,6 +131,8 @@ impl Message {
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
             Self::Overview(_) => Needs::Admission,
             Self::Signing(..) | Self::Vetting(..) => Needs::Seat,
+            // Each message in it has needs of its own.
+            Self::Bundle(_) => Needs::Nothing,
             Self::Request(_, request) => request.needs(),
             Self::Route(_, talk) => match talk {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou { .. } => {
@@ -150,6 +155,7 @@ impl Message {
                 FeedTalk::Subscribe { .. }
                 | FeedTalk::Renew
                 | FeedTalk::Word(WordTalk::Wanted | WordTalk::WantedOutcome(_)) => Needs::Admission,
+                FeedTalk::Word(WordTalk::Joint(..)) => Needs::Nothing,
                 FeedTalk::Word(_) => Needs::Seat,
                 FeedTalk::Unsubscribe | FeedTalk::Batch(..) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing
@@ -245,6 +251,7 @@ impl Message {
             | Self::Order(_)
             | Self::Append(..)
             | Self::Signing(..)
+            | Self::Bundle(_)
             | Self::Vetting(..) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }

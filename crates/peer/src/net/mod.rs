@@ -3,6 +3,7 @@
 mod acquaintances;
 pub(crate) mod age;
 mod backlog;
+mod bundles;
 mod census;
 mod codes;
 mod costs;
@@ -11,6 +12,7 @@ mod distrust;
 mod domains;
 mod goodbye;
 mod orders;
+mod processor;
 mod providers;
 mod rendezvous;
 mod repeats;
@@ -26,6 +28,7 @@ use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
 pub(crate) use self::backlog::Backlog;
+pub(crate) use self::bundles::{Bundles, Manner};
 pub(crate) use self::census::Census;
 pub(crate) use self::costs::Costs;
 pub(crate) use self::goodbye::Goodbye;
@@ -35,8 +38,8 @@ pub(crate) use self::rendezvous::RendezvousPeers;
 pub(crate) use self::slowness::STALL;
 use crate::lineages::Lineages;
 use crate::message::{
-    AdmissionTalk, Answer, BanTalk, CellRequest, ChunkTalk, FeedTalk, Footing, Hint, Message, OfferTalk, SeatTalk,
-    WordTalk,
+    AdmissionTalk, Answer, BanTalk, CellRequest, ChunkTalk, FeedTalk, Footing, Hint, Item, Message, OfferTalk,
+    SeatTalk, WordTalk,
 };
 use crate::sizes::GROUP_SIZE;
 use crate::sizes::{CROWD, QUIET_TICK_EVERY, TICK_EVERY};
@@ -49,6 +52,8 @@ const LONGEST_PROMPT: usize = 6 << 10;
 const LONGEST_FOR_GROUP: usize = 48 << 10;
 /// Longer than one entry takes to reach a whole group.
 const BACKED_UP: Duration = Duration::from_millis(80);
+/// Partners raise the alarm over a peer that is silent for this long.
+const LONG_LAPSE: Duration = Duration::from_millis(200);
 /// A peer that is cut off from a big world remembers far more contacts than this.
 const FEW_REMEMBERED: usize = 32;
 
@@ -114,6 +119,7 @@ pub(crate) struct Net {
     pub overlay: Overlay<Hint>,
     pub providers: Providers,
     pub backlog: Backlog,
+    pub bundles: Bundles,
     pub census: Census,
     pub distrusted: Vec<(PeerId, Time)>,
     pub lineages: Lineages,
@@ -121,6 +127,7 @@ pub(crate) struct Net {
     /// Once this peer has been asked to quit.
     pub goodbye: Option<Goodbye>,
     pub crowd_meter: crowd_meter::CrowdMeter,
+    pub processor: processor::Processor,
     /// Until when a recruit that was invited may yet ask for its first chunk.
     pub expects_copying_until: Time,
     /// When the share of the uplink for receipts will have carried all that were sent.
@@ -161,6 +168,9 @@ impl Net {
         let is_greeting = matches!(message, Message::Overlay(_)) && self.overlay.len() < FEW_REMEMBERED;
         if is_greeting || message.calls_for_lineage() {
             self.show_lineage(class, to);
+        }
+        if self.bundles.manner.is_bundled && message.is_upkeep() && !class.is_paced() {
+            return self.bundles.push(self.now, to, Item::Whole(head), None);
         }
         let care = match &message {
             Message::Request(_, CellRequest::Act { .. }) => Care::Twice,
@@ -407,6 +417,22 @@ impl Net {
         }
     }
 
+    /// Call it once all of a turn's datagrams have left.
+    pub fn end_turn(&mut self) {
+        let had_limit = self.processor.limit_per_s() > 0;
+        self.processor.end_turn(self.now, self.links.datagrams());
+        if !had_limit && self.processor.lapse(self.now) > LONG_LAPSE {
+            self.links.warn_of_lateness(self.now);
+        }
+        self.links.set_datagram_limit(self.processor.limit_per_s());
+    }
+
+    /// Much work is coming, and this peer may have time for only so many datagrams a second.
+    pub fn doubt_processor(&mut self, per_s: u32) {
+        self.processor.doubt(self.now, per_s);
+        self.links.warn_of_lateness(self.now);
+    }
+
     pub fn note(&mut self, note: Note) {
         self.effects.push(Effect::Note(note));
     }
@@ -428,7 +454,7 @@ fn class_of(message: &Message) -> Class {
         Message::Answer(_, crate::message::Answer::Moderation(..)) => Class::Lookup,
         Message::Signing(..) | Message::Vetting(..) => Class::Commit,
         // It must not fall behind the acknowledgment that it goes with.
-        Message::Feed(_, FeedTalk::Word(WordTalk::Events(..))) => Class::Commit,
+        Message::Feed(_, FeedTalk::Word(WordTalk::Events(..) | WordTalk::Answers(_))) => Class::Commit,
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,
@@ -442,6 +468,7 @@ fn class_of(message: &Message) -> Class {
             Class::Lookup
         }
         Message::Chunk(..) | Message::Poll(..) => Class::Event,
+        Message::Bundle(_) => bundles::CLASS,
     }
 }
 
@@ -478,6 +505,14 @@ impl Liveness for Peers<'_> {
 
     fn queue(&self) -> Duration {
         self.net.links.wait(self.net.now, Class::Commit)
+    }
+
+    fn may_begin(&self) -> bool {
+        !self.net.bundles.manner.begins_nothing
+    }
+
+    fn is_at_leisure(&self) -> bool {
+        self.net.bundles.manner.is_bundled
     }
 
     fn is_copying_to(&self, peer: PeerId) -> bool {
@@ -519,10 +554,12 @@ impl Net {
             overlay,
             providers: Providers::default(),
             backlog: Backlog::default(),
+            bundles: Bundles::default(),
             census: Census::default(),
             distrusted: Vec::new(),
             goodbye: None,
             crowd_meter: Default::default(),
+            processor: Default::default(),
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),
             sent: 0,

@@ -107,12 +107,16 @@ impl Peer {
                     }
                     self.host.on_peer(peer, condition == Condition::Well);
                 }
-                link::Output::Reset(peer) => self.host.on_peer(peer, true),
+                link::Output::Reset(peer) => {
+                    net.bundles.on_reset(peer);
+                    self.host.on_peer(peer, true)
+                }
                 link::Output::Restarted(peer) => {
                     self.env.feeds.on_restart(peer);
                     self.friends.on_restart(peer);
                     self.successors.on_restart(peer);
                     net.lineages.on_restart(peer);
+                    net.bundles.on_reset(peer);
                     self.host.on_restart(peer);
                     self.host.on_peer(peer, true)
                 }
@@ -199,6 +203,7 @@ impl Peer {
                     self.dispatch(coordinator, Message::Group(cell, append), body);
                 }
             }
+            Message::Bundle(bundle) => self.on_bundle(from, bundle),
             Message::Signing(cell, talk) => host.on_signing(env, from, cell, talk),
             Message::Vetting(cell, talk) => host.on_vetting(env, from, cell, talk),
             Message::Compare(cell, comparison) => host.on_comparison(env, from, cell, comparison),
@@ -283,14 +288,17 @@ impl Peer {
             Message::Feed(cell, FeedTalk::Word(WordTalk::Passed(config, words))) => {
                 env.feeds.on_passed_words(&mut env.net, cell, from, config, words)
             }
+            Message::Feed(cell, FeedTalk::Word(WordTalk::Joint(config, word))) => {
+                env.feeds.on_joint_word(&mut env.net, cell, from, config, word)
+            }
             Message::Feed(cell, FeedTalk::Word(WordTalk::Wanted)) => {
                 env.feeds.on_words_wanted(&mut env.net, cell, from)
             }
             Message::Feed(cell, FeedTalk::Word(talk)) => host.on_word(env, from, cell, talk),
-            Message::Feed(cell, FeedTalk::Receipt(receipt, shares, events)) => {
+            Message::Feed(cell, FeedTalk::Receipt(receipt, shares, said)) => {
                 host.on_receipt(env, from.id, cell, receipt);
-                if let Some(events) = events.filter(|_| env.routes.is_voter(&env.net, cell, from.id)) {
-                    env.feeds.on_word(&mut env.net, cell, from.id, events, Vec::new());
+                if env.routes.is_voter(&env.net, cell, from.id) {
+                    env.feeds.on_said(&mut env.net, cell, from.id, said);
                 }
                 env.on_receipt(from, cell, receipt, WithReceipt::Shares(shares))
             }

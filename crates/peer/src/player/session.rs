@@ -75,6 +75,8 @@ impl Player {
                 }
             }
             Place::In(_) => return Time::NEVER,
+            // It was asked for before the view was lost.
+            Place::Seeking { .. } if reply.private.is_none() => {}
             Place::Seeking { landed, .. } => {
                 let had_landed = std::mem::replace(landed, true);
                 if !had_landed {
@@ -91,6 +93,7 @@ impl Player {
                     return impatient;
                 }
                 if let Some((_, reply, _)) = self.session_reply.take() {
+                    env.feeds.confirm_view(cell);
                     // The events that would have answered them may lie before this view.
                     if had_landed && reply.asked > 0 {
                         self.actions.send_afresh();
@@ -125,8 +128,11 @@ impl Player {
         if !self.is_wanted || self.admission != Admission::Admitted {
             return Time::NEVER;
         }
-        let Some(request) = self.session_request.as_mut().filter(|request| now >= request.at) else {
-            return self.session_request.as_ref().map_or(Time::NEVER, |request| request.at);
+        let lateness = self.cell().map_or(Duration::ZERO, |cell| env.routes.lateness(&env.net, cell));
+        let due =
+            |request: &SessionRequest| request.at + if request.unanswered > 0 { lateness } else { Duration::ZERO };
+        let Some(request) = self.session_request.as_mut().filter(|request| now >= due(request)) else {
+            return self.session_request.as_ref().map_or(Time::NEVER, due);
         };
         let unanswered = request.unanswered;
         *request = SessionRequest {
@@ -187,6 +193,7 @@ impl Player {
             seen,
             fresh_at,
             reached,
+            needs_view: shown.is_none(),
         };
         if env.request(cell, CellRequest::Enter(Box::new(entrance)))
             && let Some(coordinator) = env.routes.coordinator(cell)

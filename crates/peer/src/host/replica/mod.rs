@@ -32,7 +32,7 @@ use super::leadership::ousting::Ousting;
 use super::leadership::reigns::Reigns;
 use super::leadership::standby::{Standby, mind_silence};
 use super::storage::new_chunks::NewChunks;
-use super::turns::{Pacing, is_awaited};
+use super::upkeep::Pacing;
 use crate::cell::{Applied, Clock, DeferredApply, State, StateAhead};
 use crate::chunks::Source;
 use crate::coordinator::{Coordinator, Desk};
@@ -67,8 +67,6 @@ pub(super) struct Replica {
     awake: Option<Box<Awake>>,
     deferring: Option<Box<Deferring>>,
     pub controller: Option<Box<Controller>>,
-    /// Kept from one controller for the next.
-    overrun_at: Option<Time>,
     reigns: Reigns,
     pub newborns: Newborns,
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
@@ -150,7 +148,6 @@ impl Replica {
             awake: None,
             deferring: None,
             controller: None,
-            overrun_at: None,
             reigns: Reigns::default(),
             newborns: Newborns::default(),
             repairing_since: None,
@@ -171,7 +168,7 @@ impl Replica {
             called_in: Epoch(0),
             signing: None,
             words: None,
-            ahead: StateAhead::default(),
+            ahead: StateAhead::of_a_follower(),
             owed: None,
             callers: None,
             wake: Time::NEVER,
@@ -263,6 +260,7 @@ impl Replica {
         if self.ousting.ignores(env.net.now, &self.group, from.id) {
             return;
         }
+        self.pacing.hear(&env.net, &message);
         self.unanswered_since.take_if(|_| message.is_of_a_coordinator());
         let Some(message) = self.contain(env, |replica, env| replica.vet(env, from, message)).flatten() else { return };
         self.probe_at = self.probe_at.max(env.net.now + PROBE_EVERY);
@@ -305,7 +303,7 @@ impl Replica {
         self.chunks().into_iter().chain(self.awake.iter().flat_map(|awake| awake.sealed.chunks.iter().copied()))
     }
 
-    /// The slow round that every replica gets, asleep or not. While the peer `is_behind`, even a probe needs a turn.
+    /// The slow round that every replica gets, asleep or not. While the peer `is_behind`, even a probe is a job.
     /// `patience` is how many probes may be left out.
     pub fn look_in(&mut self, env: &mut Env, is_behind: bool, patience: u32) {
         let now = env.net.now;
@@ -327,7 +325,8 @@ impl Replica {
             self.rouse(env, self.group.applied());
         }
         let crowd = self.crowd();
-        if let Some(controller) = &mut self.controller {
+        let is_heavy = crowd >= CROWD && self.coordinator().is_some_and(Coordinator::is_heavily_loaded);
+        if let Some(controller) = self.controller.as_mut().filter(|_| !is_heavy) {
             controller.look_in(env, &self.group, crowd);
         }
     }
@@ -358,6 +357,10 @@ impl Replica {
         self.awake.as_ref().map(|awake| &awake.state)
     }
 
+    pub fn state_to_spoil(&mut self) -> Option<&mut State> {
+        self.awake.as_mut().map(|awake| &mut awake.state)
+    }
+
     pub fn coordinator(&self) -> Option<&Coordinator> {
         self.awake.as_ref()?.coordinator.as_ref()
     }
@@ -369,7 +372,6 @@ impl Replica {
     fn drop_controller(&mut self, env: &mut Env) {
         if let Some(controller) = self.controller.take() {
             env.net.note(Note::SteppedDown { cell: self.cell, epoch: controller.epoch });
-            self.overrun_at = controller.lead.overrun_at;
             controller.members.recruiter.disband(&mut env.net);
         }
     }
@@ -409,10 +411,10 @@ impl Replica {
         if !is_following {
             self.words = None;
         }
-        if is_following && (self.crowd() > 0 || self.events_logged().is_some()) {
+        if is_following && (self.crowd() > 0 || self.gives_words()) {
             self.ahead.keep_up((env.game, &env.net.world, env.planted), &self.group);
         } else {
-            self.ahead = StateAhead::default();
+            self.ahead = StateAhead::of_a_follower();
         }
     }
 
@@ -426,8 +428,7 @@ impl Replica {
         if !self.is_awake() {
             self.group.park();
         }
-        // What it has just applied may have brought it players.
-        Fate::WakeAt(if is_awaited(self, env.net.now) { env.net.now } else { Time::NEVER })
+        Fate::WakeAt(Time::NEVER)
     }
 
     /// Returns false if the member has been removed.
@@ -470,7 +471,7 @@ impl Replica {
         if self.is_coordinating_awake() && env.net.condition() != Condition::Sick {
             wake = self.coordinate(env, |coordinator, desk| coordinator.tend(desk)).unwrap_or(wake);
         }
-        if let Some(controller) = &mut self.controller {
+        if let Some(controller) = self.controller.as_mut().filter(|_| !env.net.bundles.manner.begins_nothing) {
             let mut coordinator = self.awake.as_mut().and_then(|awake| awake.coordinator.as_mut());
             if let Some(coordinator) = &mut coordinator {
                 coordinator.awaits_relief = controller.lead.expects_relief(&controller.members, &env.net, &self.group);

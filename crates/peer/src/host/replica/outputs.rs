@@ -59,15 +59,19 @@ impl Replica {
             if let Output::Send(to, message) = &output {
                 if let Some(receipt) = message.receipt() {
                     self.sign_logged(env, receipt);
-                    match self.word_with(env, to, receipt).map(|word| Message::Feed(cell, FeedTalk::Word(word))) {
-                        Some(word) if can_spare_any => env.net.send_once(to, word),
-                        Some(word) => env.net.send(to, word),
-                        None => {}
+                    for word in self.words_with(env, to, receipt) {
+                        let word = Message::Feed(cell, FeedTalk::Word(word));
+                        if can_spare_any { env.net.send_once(to, word) } else { env.net.send(to, word) }
                     }
                 }
                 self.accompany(&mut env.net, to, message);
             }
             match output {
+                Output::Send(to, message)
+                    if env.net.bundles.manner.is_bundled && message.snapshot().is_none() && !message.is_bulk() =>
+                {
+                    env.net.bundle(&to, cell, &self.group, message)
+                }
                 // A member that is catching up would take all of a busy uplink from the events. Its later appends must not
                 // overtake those that wait, or it would be sent them all again, for ever.
                 Output::Send(to, message)
@@ -111,8 +115,7 @@ impl Replica {
                 Output::Elected { epoch, handover } => {
                     self.drop_controller(env);
                     let orphans = if handover { 0 } else { self.crowd() };
-                    let mut lead = Leadership::new(env.net.now, cell, orphans, self.overrun_at);
-                    lead.follows_a_short_reign = self.reigns.last_was_short();
+                    let lead = Leadership::new(env.net.now, cell, orphans, self.reigns.hold_down());
                     let controller = Controller::new(env.net.now, cell, epoch, lead);
                     self.controller = Some(Box::new(controller));
                     env.net.note(Note::Elected { cell, epoch, handover });
@@ -182,8 +185,13 @@ impl Replica {
             if called_at == Some(awake.index) {
                 awake.draft_in_passing(env, &mut applied);
             }
+            let earlier_facts = applied.facts.len();
             if awake.state.apply(&env.net.world, env.planted, entry, &mut applied).is_err() {
                 return self.halt(env, Trouble::Unreadable);
+            }
+            let needs_words = self.group.config().majority() > 1 && !env.planted.has(wire::Bug::NeedNoWords);
+            if self.group.role() == Role::Coordinator && needs_words {
+                applied.answers.extend(awake.state.digest_answers(&applied.facts[earlier_facts..]));
             }
             (awake.index, awake.log_bytes) = (*index, awake.log_bytes + log_bytes(entry));
         }
