@@ -79,6 +79,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Pacing: copying cells without stalling the game](pacing.md)
 - [What a peer costs, and why starving it made it cost more](peer-cost.md)
 - [What a wake costs, and waking less often](wake-ups.md)
+- [Removing whole kinds of work from a peer](a-fraction-of-the-cost.md)
 - [Placement: who hosts a cell](placement.md)
 - [A platform that does not know the game](platform-and-game.md)
 - [Power loss on real machines](power-loss.md)
@@ -739,8 +740,10 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 621, 622: [621 and 622. Another's upload passes for a sag, and a late sail in a rush](bug-621-an-upload-passes-for-a-sag.md)
 - 623: [623. A crowd whose peers are short of processor time does not recover](bug-623-a-starved-crowd-stays-behind.md)
 - 563: [563. Anybody could read a letter](bug-563-sealed-letters.md)
+- 576, 577: [An idle peer wrote and sent all the time](bug-576-an-idle-peer-rests.md)
 - 630: [A won thaw never found the last holder of its log](bug-630-the-slowest-holder.md)
 - 631: [The voters' words overran thin lines](bug-631-words-on-thin-lines.md)
+- 750, 751: [Two stories of the links passed by luck](bug-750-two-lucky-stories.md)
 - K81: [K81. Under load an action stayed `unknown`](bug-k81-unknown-under-load.md)
 - K82: [K82. A first `status` gave no cause](bug-k82-first-status.md)
 - K83: [K83. A first sail was refused under load](bug-k83-first-sails.md)
