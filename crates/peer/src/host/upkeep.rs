@@ -261,7 +261,7 @@ impl Host {
             net.bundles.has_credit(&net.links, members, can_spare_one)
                 && (urgency != Urgency::Elect || !net.bundles.is_any_partner_busy(net.now))
         };
-        if !self.upkeep.is_behind() || !net.bundles.has_room(&net.links, window) {
+        if !self.upkeep.is_behind() || !net.bundles.has_room(net.now, &net.links, window) {
             return None;
         }
         self.upkeep.jobs.iter().copied().take(LOOK_AHEAD).find(can_begin)

@@ -37,11 +37,13 @@ const BUNDLE_BYTES: usize = 3 << 10;
 /// While a bundle is unanswered, the next waits until it would fill a packet. A busy receiver thus gets fewer and fuller ones.
 const WORTH_A_PACKET: usize = 1000;
 /// Counted from when a bundle has left: for a partner that sends nothing, and for one that does.
-const CREDIT_EXPIRES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(30));
+const CREDIT_EXPIRES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(15));
 /// A partner shares in our credit for so long after its last bundle, and its last delay counts for so long.
 const RECENT: Duration = Duration::from_secs(2);
 /// Of all lanes together. A message beyond it is lost, and repeated by whoever needs it.
 const MAX_QUEUED: usize = 8 << 20;
+/// Only a disk that has stopped leaves so many bundles unanswered.
+const MAX_UNWRITTEN: usize = 1 << 14;
 
 /// How the replica that is being driven, or the message that is being answered, is to speak.
 #[derive(Clone, Copy, Default)]
@@ -216,10 +218,9 @@ impl Bundles {
             self.push(now, from, item, None);
         }
         self.lane(from).heard_at = Some(now);
-        // A disk that has stopped must not make this grow.
-        self.unwritten
-            .retain(|(batch, peer, it)| !(batch.is_none() && *peer == from.id && matches!(it, Unwritten::Read(_))));
-        self.unwritten.push_back((None, from.id, Unwritten::Read(serial)));
+        if self.unwritten.len() < MAX_UNWRITTEN {
+            self.unwritten.push_back((None, from.id, Unwritten::Read(serial)));
+        }
     }
 
     pub fn on_unclear(&mut self, now: Time, from: PeerId, serial: u64, place: usize) {
@@ -281,9 +282,12 @@ impl Bundles {
     }
 
     /// Whether our own line can take another job.
-    pub fn has_room(&self, links: &Links, window: usize) -> bool {
+    pub fn has_room(&self, now: Time, links: &Links, window: usize) -> bool {
         // What a slow partner has yet to read has left our line.
-        let on_our_line = |lane: &Lane| lane.owed.min(lane.credit).max(lane.queued_bytes);
+        let on_our_line = |lane: &Lane| match lane.sent.front() {
+            Some(oldest) if now - oldest.left_at >= RECENT => lane.queued_bytes,
+            _ => lane.owed.min(lane.credit).max(lane.queued_bytes),
+        };
         let heeded = || self.lanes.values().filter(|it| it.is_heeded(links));
         heeded().map(on_our_line).sum::<usize>() < window || heeded().all(|it| it.begun < LEAST_CREDIT)
     }
@@ -324,7 +328,7 @@ impl Bundles {
             links.send(now, &lane.to, CLASS, head, Blob::default());
         }
         let heeded = self.lanes.values().filter(|it| it.is_heeded(links));
-        self.delay = heeded.map(|it| it.delay(now)).max().unwrap_or_default();
+        self.delay = heeded.map(|it| it.delay(now)).max().unwrap_or_default().min(CREDIT_EXPIRES.0);
     }
 
     fn next_to_send(&self) -> Option<PeerId> {
