@@ -1093,4 +1093,5 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
 | --- | --- | --- |
 | `stalls::cells_that_only_await_their_turn_are_said_to` | 800 cells, in place of 200. Its assertion is the same. | With [bundles](upkeep.md), no cell of 200 still waited when it looked. |
 | `many_cells::after_all_have_rebooted_…`, `so_it_does_…` and `the_death_of_…` | Shorter limits, and a cell that is asked for must commit in 3 s. | Stricter only. |
+| The expected failure of 607, seed 41000000003 | Back among the seeds of `worlds_of_hundreds_of_cells_recover_on_thin_lines`. | It passes with the same limits. |
 | The two expected failures of 483 and 484 in `many_cells` | Now ordinary tests. | They pass unchanged. |

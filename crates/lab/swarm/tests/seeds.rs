@@ -120,7 +120,7 @@ fn every_voter_catches_up_after_more_murals_than_a_cell_can_take() {
 
 #[test]
 fn worlds_of_hundreds_of_cells_recover_on_thin_lines() {
-    let seeds = first_seeds(Twist::ManyCells.on(0), 0, 6).filter(|&seed| seed != LEFT_SHORT);
+    let seeds = first_seeds(Twist::ManyCells.on(0), 0, 6);
     let failures = swarm(seeds, Planted::default(), |_| ControlFlow::Continue(())).failures;
     assert!(failures.is_empty(), "{failures:?}");
 }
@@ -128,15 +128,6 @@ fn worlds_of_hundreds_of_cells_recover_on_thin_lines() {
 #[test]
 fn so_do_those_whose_friends_quit_together_on_uneven_lines() {
     assert_all_pass(Twist::Goodbyes, 0, 4);
-}
-
-/// Known issue 607.
-const LEFT_SHORT: u64 = 41_000_000_003;
-
-#[test]
-#[should_panic(expected = "voters that run with its data")]
-fn so_does_one_whose_peers_all_reboot_and_of_whose_disks_one_is_then_damaged() {
-    recovers(&draw(LEFT_SHORT));
 }
 
 /// That some leave actions without a definite answer is a known issue, which `busy_cells` shows.

@@ -40,6 +40,9 @@ enum Urgency {
     /// A voter is leaving or has gone, so the next loss may freeze the cell.
     Shed,
     Confirm,
+    /// A coordinator's work in a group that can spare no voter. Every cell gets three before any gets nine.
+    Pair,
+    Lone,
     /// A coordinator's work, or the election of one for a group that is short of voters.
     Tend,
     /// Probes, and whatever has been tried before in vain. These go in a round, so that no frozen cell can hold up the others.
@@ -172,7 +175,11 @@ impl Upkeep {
             return;
         }
         let is_repeat = !pacing.has_news && pacing.tried == Some(Progress::of(&replica.group));
-        let urgency = urgency(net, &replica.group).max(if is_repeat { Urgency::Routine } else { Urgency::Shed });
+        let urgency = match urgency(net, &replica.group) {
+            Urgency::Pair | Urgency::Lone if is_repeat => Urgency::Tend,
+            urgency if is_repeat => urgency.max(Urgency::Routine),
+            urgency => urgency,
+        };
         let kept = pacing.job.filter(|it| it.0 == urgency).map(|it| it.1);
         let ticket = match urgency {
             // Those whom others are asking about go first, so that one cell is finished before the next begins.
@@ -216,7 +223,11 @@ fn urgency(net: &Net, group: &Group) -> Urgency {
         Role::Follower if has_coordinator => Urgency::Routine,
         _ if voters().any(|it| net.standing(it) != Standing::Up) => Urgency::Shed,
         Role::Follower if voters().count() >= GROUP_SIZE.min(net.overlay.len() + 1) => Urgency::Elect,
-        Role::Follower | Role::Coordinator => Urgency::Tend,
+        Role::Follower | Role::Coordinator => match voters().count() {
+            1 => Urgency::Lone,
+            2 => Urgency::Pair,
+            _ => Urgency::Tend,
+        },
     }
 }
 
@@ -252,6 +263,7 @@ impl Host {
     }
 
     fn next_job(&self, net: &Net, window: usize) -> Option<Job> {
+        let is_flooded = net.bundles.is_flooded(&net.links, window);
         let can_begin = |&(urgency, _, cell): &Job| {
             let Some(Replica { group, .. }) = self.replicas.get(&cell).map(Box::as_ref) else { return true };
             // A leaver's jobs are for the very partner that may be the slowest.
@@ -259,6 +271,7 @@ impl Host {
             let can_spare_one = is_repair && group.voters_up(&Peers { net, crowd: 0 }) > group.config().majority();
             let members = group.config().members.iter().map(|it| it.contact.id);
             net.bundles.has_credit(&net.links, members, can_spare_one)
+                && (urgency == Urgency::Shed || !is_flooded)
                 && (urgency != Urgency::Elect || !net.bundles.is_any_partner_busy(net.now))
         };
         if !self.upkeep.is_behind() || !net.bundles.has_room(net.now, &net.links, window) {

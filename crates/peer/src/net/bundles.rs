@@ -292,6 +292,11 @@ impl Bundles {
         heeded().map(on_our_line).sum::<usize>() < window || heeded().all(|it| it.begun < LEAST_CREDIT)
     }
 
+    /// Whether long answers, such as snapshots, have piled up for our own line. Even a packet's worth of jobs may call for many more.
+    pub fn is_flooded(&self, links: &Links, window: usize) -> bool {
+        self.lanes.values().filter(|it| it.is_heeded(links)).map(|it| it.queued_bytes).sum::<usize>() > 2 * window
+    }
+
     /// Whether all of `members` can, or all but one if the job `can_spare_one`.
     pub fn has_credit(&self, links: &Links, members: impl Iterator<Item = PeerId>, can_spare_one: bool) -> bool {
         let lanes = members.filter_map(|it| self.lanes.get(&it));

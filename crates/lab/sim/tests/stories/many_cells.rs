@@ -237,6 +237,30 @@ fn meanwhile_any_cell_that_is_asked_for_saves() {
 }
 
 #[test]
+fn when_eleven_come_back_to_a_lone_voter_every_cell_soon_has_three() {
+    let (mut sim, host) = (uneven(12, 260, 1.5), PeerNo(0));
+    let friends = sim.all_but(&[host]);
+    for &friend in &friends {
+        sim.obey(Order::Terminate(friend));
+        sim.within(300, "it has gone", |sim| !sim.is_running(friend));
+        sim.run_for(secs(10));
+    }
+    settle(&mut sim, &[host], 30);
+    for &friend in &friends {
+        sim.restart(friend);
+        sim.run_for(Duration::from_millis(300));
+    }
+    sim.within(5, "all are in play", |sim| sim.peers().all(|player| sim.is_in_play(player)));
+    let began = sim.now();
+    while let Some(short) = sim.peer(host).unwrap().status().hosted.iter().rfind(|it| it.voters.len() < 3) {
+        assert!(sim.now() - began < secs(90), "cell {} is short of voters", short.cell);
+        commits_within(&mut sim, 5, host, short.cell);
+        sim.run_for(secs(5));
+    }
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn one_of_two_hands_on_hundreds_of_votes_in_two_seconds_and_thousands_in_ten() {
     for (cells, seconds) in [(300, 2), (3000, 10)] {
         let (mut sim, stayer) = (explored(2, cells, 1.0), PeerNo(1));
