@@ -32,8 +32,10 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [A crowd among strangers](crowd-among-strangers.md)
 - [When a crowd loses its coordinator](crowd-failover.md)
 - [A rush on weak hosts](rush.md)
+- [Strangers without a handshake](sessionless.md)
 - [A crowd's processor, and its majority](crowd-quorum.md)
 - [Overload in one cell](overload.md)
+- [One controller for a cell, and one score for its coordinator](one-controller.md)
 - [The world's figures, from any peer](overview.md)
 - [Crowds: 900 players on hosts with 2 Mbit/s](crowds.md)
 - [Noticing replicas that differ](divergence.md)
@@ -47,6 +49,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The second rung: 40,000 real peers](second-rung.md)
 - [Hidden peers that took themselves for open](hidden-peers-that-seemed-open.md)
 - [Forwarders that lie on the way](forwarders.md)
+- [Doors: playing with no UDP, or with only a browser](doors.md)
 - [Quick checks](quick-checks.md)
 - [Fuzzing](fuzzing.md)
 - [Rules that are cheap to broadcast and hard to break by accident](game-rules.md)
@@ -100,6 +103,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Why players stalled in ordinary homes](stalls.md)
 - [Knowing who speaks for a cell](strangers.md)
 - [A successor is one cut](successor-is-one-cut.md)
+- [Backups of any size](backups-of-any-size.md)
 - [A successor world, in place of rollback](successor-worlds.md)
 - [Suspects that are no bugs](suspects.md)
 - [The swarm: routers, crowds, and what a lost cell excuses](swarm.md)
@@ -748,6 +752,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K90: [K89 to K91, K93, K94. The excuses of the checks](bug-k90-excuses.md)
 - K92: [K92. The swarm drew no moderation](bug-k92-swarm-moderation.md)
 - K96: [K87, K96, K97. Tests that had been made weaker](bug-k96-weakened-tests.md)
+- 700: [An honest coordinator was blamed on slow disks](bug-700-blamed-on-slow-disks.md)
 - K101: [K101. A majority waited for an arrival's source, or took the arrival unchecked](bug-k101-an-arrival-carries-its-proof.md)
 - K109: [K109. The journal cited tests that are gone](bug-k109-tests-that-are-gone.md)
 - [The launcher said of a whole backup that it was not](bug-whole-backup-called-not-whole.md)

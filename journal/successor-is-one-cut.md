@@ -36,6 +36,18 @@ If it lies over an hour and 1,000 events back, `refound` stops and offers both: 
 | 20 | 18.7, 275 | 3.9, 39 |
 | 40 | 241, 1,126 | 26, 189 |
 
+## A stale set
+
+The last rows of the first table cannot be bettered by a search: the latest cut is unique. Two other defaults were tried on paper.
+
+- **The cut, and whatever was gathered since.** A plank that was traded for such a thing is then with both players, which is half a trade.
+- **The newest copies, with each item kept once by its name.** An old item that no newest copy has was either used up or is in the lost part, and nothing shows which. Cells would have to list all that they ever used up, and products carry that list with them.
+
+So the set is kept fresh instead. A small world has `copies/`. A large one has [backups that cost only their changes](backups-of-any-size.md), as often as its owner likes, and one more backup after a cell is lost keeps all play in the others.
+A world of over 40 with neither still has only the choice above.
+
+K7 has the same root. A bounded clock, such as the latest 256 departures or a clock for each bucket of cells, must suspect every cell whose own clock is low, and in a large world that is nearly all of them.
+
 ## What stays, and why
 
 - **The clocks, where there is no cut.** One lost cell that many came through leaves none. To go back before their arrivals would undo the world, and to empty only direct sources [doubles items](backups.md#the-options).

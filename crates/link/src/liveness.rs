@@ -87,6 +87,9 @@ impl Links {
 
     /// Probes `contact` now, partner or not, because it has failed to answer. Looks for a forwarder if need be.
     pub fn check(&mut self, now: Time, contact: Contact) {
+        if self.expected.includes(contact.id) {
+            return;
+        }
         let Some(slot) = self.link_to(now, &contact) else { return };
         self.note_hearsay(slot, &contact);
         self.table[slot].used_at = Some(now);
@@ -137,6 +140,12 @@ impl Links {
         let leavers = running.filter(|card| card.vitals.condition == Condition::Leaving);
         self.liveness.goodbye_rank = leavers.map(|card| card.vitals.goodbye_rank.saturating_add(1)).max().unwrap_or(0);
         self.set_condition(now, Condition::Leaving);
+    }
+
+    /// Our next turns may be long. Partners who were not told would all raise the alarm, and their probes would make the turns longer.
+    pub fn warn_of_lateness(&mut self, now: Time) {
+        self.liveness.lateness.expect(now);
+        self.tell_watchers(now);
     }
 
     /// Tells our vitals to those who keep an eye on us.

@@ -226,6 +226,9 @@ pub fn ignore_icmp_errors(socket: &UdpSocket) {
     system::ignore_icmp_errors(socket)
 }
 
+/// Whether a server that restarts needs `SO_REUSEADDR` for its TCP port. On Windows that would let another program share it.
+pub const REBINDING_NEEDS_REUSE: bool = cfg!(unix);
+
 /// Whether one read of a socket takes as many of the waiting datagrams as it has room for.
 pub const READS_SEVERAL_DATAGRAMS: bool = cfg!(target_os = "linux");
 
@@ -252,6 +255,11 @@ pub fn default_gateway() -> Option<Ipv4Addr> {
     system::default_gateway()
 }
 
+/// Names of this machine's parts that are on no disk, so that a clone of its disk has others. None where they are not known.
+pub fn hardware() -> Vec<String> {
+    system::hardware()
+}
+
 /// Has all threads allocate from one heap, so that what a start has freed is used again. The GNU C library would give each its
 /// own, which costs a peer 1.5 MB. Call it before any thread is started.
 pub fn share_one_heap() {
@@ -265,6 +273,12 @@ pub fn share_one_heap() {
 /// millisecond, and the terminal takes colours. Call it within a Tokio runtime.
 pub fn prepare_to_host() -> io::Result<()> {
     system::prepare_to_host()
+}
+
+/// Lets this process have as many sockets and files as the system would grant it. A door has two for each visitor.
+pub fn allow_many_files() {
+    #[cfg(unix)]
+    system::allow_many_files()
 }
 
 /// The ways in which the user or the system asks this process to end. While this exists, none of them ends it at once.

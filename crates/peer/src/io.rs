@@ -50,6 +50,7 @@ pub struct Guard {
     /// The folder or its files have been copied, moved or written over since the peer last ran.
     pub copied: bool,
     /// They bear a trace that a restore leaves, but so does a change of their permissions, and no counter tells which it was.
+    /// Or the machine has other hardware, which its disk may have been cloned to, or only moved.
     pub suspect: bool,
 }
 
@@ -122,6 +123,10 @@ pub enum Input {
     PartRead(Box<Collector>, Bytes),
     /// What the folder has, in replicas or in copies. See [`Peer::expect_copies`](crate::Peer::expect_copies).
     CopiesRead(Box<Holdings>),
+    /// The game has panicked on another thread of the shell.
+    GamePanicked(game::guard::Fault),
+    /// The answer to [`Effect::Restore`].
+    CellRestored(Box<RestoredCell>),
     ClientCame(ClientId),
     Request(ClientId, protocol::Request),
     ClientLeft(ClientId),
@@ -166,9 +171,23 @@ pub enum Effect {
     EraseChunk(Hash),
     /// A friend collects for a successor. The shell may pass over this, since the friend asks again.
     ReadPart(Box<Collector>),
+    /// Make this dormant cell from the backup that the world was founded on. The peer asks again until it is answered.
+    Restore(CellId),
     Reply(ClientId, protocol::Reply),
     Note(Note),
     Exit,
+}
+
+/// A cell's first checkpoint in a successor.
+#[derive(Debug)]
+pub struct RestoredCell {
+    pub(crate) cell: CellId,
+    pub(crate) state: Bytes,
+    pub(crate) chunks: group::ChunkList,
+    /// Its time, which has run on since the backup.
+    pub(crate) tick: wire::Tick,
+    /// Those of its chunks that could be read.
+    pub(crate) contents: Vec<(ChunkRef, Bytes)>,
 }
 
 /// A friend's question about this peer's folder, which only the shell can read.

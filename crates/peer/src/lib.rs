@@ -39,6 +39,7 @@ mod coordinator;
 pub mod cuts;
 mod discovery;
 mod disk;
+mod doors;
 mod env;
 mod feed;
 mod figures;
@@ -66,10 +67,11 @@ pub use discovery::{Outlook, SearchSchedule};
 pub use inquiries::Ceilings;
 pub use io::{
     Batch, Boot, ClientId, Counter, Edit, Effect, Falsehood, Falsehoods, Guard, Input, Key, Limits, Mark, Note, Origin,
-    Rare, Unreadable,
+    Rare, RestoredCell, Unreadable,
 };
-pub use link::{MAX_DATAGRAM, Usage};
+pub use link::{DoorCall, MAX_DATAGRAM, Usage};
 pub use message::respell;
 pub use peer::trace::{ActionKey, Gist};
+pub use peer::visitor::{visitors_memory, visitors_records};
 pub use peer::{Peer, hostile};
 pub use sizes::{LARGE_WORLD, SMALL_WORLD};

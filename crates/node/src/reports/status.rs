@@ -23,6 +23,10 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
     sheet.section("Waiting", super::waiting::sentences(status, silence, reader).iter().flat_map(|it| wrap(it)));
     sheet.section("Updates", super::updates::sentences(status).iter().flat_map(|it| wrap(it)));
+    if status.on_backup > 0 {
+        let words = "cells rest on this peer and the backup that it has founded the world on. Keep both, until others host them.";
+        sheet.section("Backup", wrap(&format!("{} {words}", status.on_backup)));
+    }
     for successor in &status.successors {
         sheet.section("Successor", wrap(&super::successors::with_advice(successor, reader)));
     }
@@ -104,9 +108,9 @@ pub fn restored(why: Restored, reader: &Reader) -> String {
              confirm it. If it was the last to leave there are none."
         }
         Restored::Contested => {
-            "Another player's peer says that this folder is an old copy, or its files suggest so, but there is no proof. It \
-             saves nothing until other voters confirm it. If its disk has not been restored, and no clone of it has run, \
-             `driftmoor vouch` opens it, once any peer that says otherwise is offline or expelled. Otherwise put the newest \
+            "Another player's peer says that this folder is an old copy, or its files suggest so, or its disk is in another \
+             machine. It saves nothing until other voters confirm it. If its disk has not been restored, and no clone of it has run, \
+             `driftmoor vouch` opens it, once any peer that says otherwise is expelled. Otherwise put the newest \
              copy back, if there is one."
         }
         Restored::Outdated => {
@@ -151,6 +155,7 @@ pub fn at_limit(limit: Limit, reader: &Reader) -> String {
 
 fn reach(status: &Status) -> impl Iterator<Item = String> {
     let kind = match status.reach {
+        _ if status.through_door.is_some() => "behind a firewall that passes no UDP",
         Reach::Unknown if status.is_hidden => "behind a router, of a kind that is not known yet",
         Reach::Unknown => "not known yet",
         Reach::Open => "open: anybody can call this peer",
@@ -158,6 +163,7 @@ fn reach(status: &Status) -> impl Iterator<Item = String> {
         Reach::Symmetric => "behind a symmetric router: only open peers are reached directly",
     };
     let details = [
+        status.through_door.as_ref().map(|door| format!("all goes through the door at {door}")),
         status.mapped.map(|mapped| format!("the router forwards {mapped}")),
         status.go_between.map(|peer| format!("strangers call through {peer:.8}")),
         (status.detours > 0).then(|| format!("{} of the partners by way of a third peer", status.detours)),

@@ -38,7 +38,10 @@ impl Host {
         if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
             return;
         }
-        if message.passes_for_another(from.id) || self.ignores_a_twin(&env.net, from.id, cell, &message) {
+        if message.passes_for_another(from.id)
+            || self.withholds_seat(from.id, cell, &message)
+            || self.ignores_a_twin(&env.net, from.id, cell, &message)
+        {
             return;
         }
         self.note_who_is_seated(&mut env.net, from.id, cell, &message);
@@ -133,6 +136,11 @@ impl Host {
         if let Some(replica) = self.touch(cell) {
             replica.on_word(env, from, talk);
         }
+    }
+
+    /// For the lab.
+    pub fn state_to_spoil(&mut self, cell: CellId) -> Option<&mut crate::cell::State> {
+        self.replicas.get_mut(&cell)?.state_to_spoil()
     }
 
     pub fn on_signing(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SigningTalk) {
@@ -267,7 +275,9 @@ impl Host {
             if is_frozen {
                 self.touch(cell).into_iter().for_each(|replica| replica.give_stale_lead(env, from));
             }
-        } else if let Some(replica) = self.replicas.get_mut(&cell).filter(|it| !it.is_in_a_rush()) {
+        } else if let Some(replica) = self.replicas.get_mut(&cell).filter(|it| !it.is_in_a_rush())
+            && env.net.asker.is_none()
+        {
             replica.note_caller(env.net.now, from);
         }
     }

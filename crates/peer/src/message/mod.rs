@@ -6,6 +6,7 @@ mod answer;
 mod append;
 mod appended;
 mod bans;
+mod brief;
 mod bundle;
 mod chunk;
 mod comparison;
@@ -56,7 +57,7 @@ pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) use self::vetting::VettingTalk;
-pub(crate) use self::word::{Code, CodedWord, KeyTag, WordTalk};
+pub(crate) use self::word::{Code, CodedWord, JointWord, KeyTag, Said, WordTalk};
 pub(crate) use crate::cell::{BanPage, Expulsion, KeyPrefix, Ruling};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +99,8 @@ pub(crate) enum Message {
     Overview(OverviewTalk),
     Vetting(CellId, VettingTalk),
     Bundle(Bundle),
+    /// Those that the sender knows. If it is one, that comes first.
+    Doors(Vec<wire::Door>),
 }
 
 /// What a sender must have shown for its message to count.
@@ -131,7 +134,7 @@ impl Message {
             Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
             Self::Group(..) | Self::Append(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
-            Self::Overview(_) => Needs::Admission,
+            Self::Overview(_) | Self::Doors(_) => Needs::Admission,
             Self::Signing(..) | Self::Vetting(..) => Needs::Seat,
             // Each message in it has needs of its own.
             Self::Bundle(_) => Needs::Nothing,
@@ -157,6 +160,7 @@ impl Message {
                 FeedTalk::Subscribe { .. }
                 | FeedTalk::Renew
                 | FeedTalk::Word(WordTalk::Wanted | WordTalk::WantedOutcome(_)) => Needs::Admission,
+                FeedTalk::Word(WordTalk::Joint(..)) => Needs::Nothing,
                 FeedTalk::Word(_) => Needs::Seat,
                 FeedTalk::Unsubscribe | FeedTalk::Batch(..) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing
@@ -217,6 +221,10 @@ impl Message {
                 matches!(body, CellMessage::Offer { .. } | CellMessage::Reserved { .. } | CellMessage::Deliver(..))
             }
             Self::Answer(_, Answer::SessionReply(reply)) => reply.asked == 0,
+            // A newcomer's first crossing is from its home.
+            Self::Request(_, CellRequest::Enter(entrance)) => entrance.start.is_some(),
+            Self::Request(_, CellRequest::Apply(_) | CellRequest::Expect { .. }) => true,
+            Self::Answer(_, Answer::Admission(Ok(_))) => true,
             _ => false,
         }
     }
@@ -243,6 +251,7 @@ impl Message {
             Self::Poll(..)
             | Self::Friends { .. }
             | Self::HostName(_)
+            | Self::Doors(_)
             | Self::Providers(_)
             | Self::Admission(_)
             | Self::Overview(_)

@@ -51,7 +51,7 @@ impl<'a> Costs<'a> {
         }
     }
 
-    /// Milliseconds that an action would lose to this coordinator: to distance, and to its uplink.
+    /// Milliseconds that an action would lose to this coordinator: to distance, to its uplink and to its processor.
     pub fn of_site(&self, site: &Site) -> u32 {
         let trips_ms = self.focus.round_trip_ms(site) + site.commit_ms(&self.voters, self.voters.len() / 2 + 1);
         // A crowd is itself the load, so whoever has it would always look worse than its equals. A large one has more to lose by a
@@ -61,7 +61,8 @@ impl<'a> Costs<'a> {
             true => (trips_ms + 2 * site.calling_ms(), site.vitals.delay_ms.saturating_sub(site.vitals.load_ms)),
             false => (trips_ms + site.calling_ms(), site.vitals.delay_ms),
         };
+        let computing_ms = if self.crowd >= CROWD { site.computing_ms(self.crowd) } else { 0 };
         // An action passes its coordinator's uplink twice.
-        way_ms + 2 * u32::from(delay_ms) + site.sending_ms(self.crowd)
+        way_ms + 2 * u32::from(delay_ms) + site.sending_ms(self.crowd) + computing_ms
     }
 }

@@ -40,6 +40,8 @@ enum Account {
     Backup,
     /// A reserve for the questions and answers of a poll for bans and expulsions.
     Poll,
+    /// An eavesdropper can repeat these, and must not use up the others.
+    Unproven,
     Other,
 }
 
@@ -70,6 +72,10 @@ impl Allowances {
             _ => &[Account::Other],
         };
         accounts.iter().any(|&account| self.charge(now, (from, account), cost))
+    }
+
+    pub fn admit_unproven(&mut self, now: Time, from: PeerId, message: &Message) -> bool {
+        cost_of(message).is_none_or(|cost| self.charge(now, (from, Account::Unproven), cost))
     }
 
     fn charge(&mut self, now: Time, debtor: (PeerId, Account), cost: Duration) -> bool {
@@ -147,7 +153,9 @@ fn cost_of(message: &Message) -> Option<Duration> {
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek | RouteTalk::InTransit) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
         // A question to each voter.
-        Message::Feed(_, FeedTalk::Word(WordTalk::Wanted | WordTalk::WantedOutcome(_))) => 100,
+        Message::Feed(_, FeedTalk::Word(WordTalk::Wanted)) => 100,
+        // The same, but a client that reconnects may retry dozens of actions at once.
+        Message::Feed(_, FeedTalk::Word(WordTalk::WantedOutcome(_))) => 40,
         // A log to replay.
         Message::Route(_, RouteTalk::Check(_)) => 100,
         // A look at every cell that it names.
@@ -161,7 +169,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Friends { .. } => 250,
         Message::Route(_, RouteTalk::Afar(..)) | Message::Request(_, CellRequest::Mail(..)) => 100,
         // A cell to hash. What is sent of it is paced as chunks are.
-        Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { .. }) => 20,
+        Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { .. } | CopyTalk::Digest { .. }) => 20,
         // A piece to read, which is then paced in the same way, or the whole folder.
         Message::Copies(CopyTalk::CollectPart { part: Part::Piece(..), .. }) => 2,
         Message::Copies(CopyTalk::CollectPart { part: Part::Index, .. }) => 1000,
@@ -176,7 +184,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         // A lookup.
         Message::Request(_, CellRequest::Invited(_)) => 2000,
         // A write to the disk.
-        Message::HostName(_) => 1000,
+        Message::HostName(_) | Message::Doors(_) => 1000,
         // Up to half a megabyte to send, or to hash.
         Message::Providers(_) => 2000,
         _ => return None,

@@ -188,6 +188,7 @@ impl Peer {
             contacts,
             names,
             expelled: net.lineages.expulsions.filter(),
+            doors: self.doors.for_an_invite(net),
         }
     }
 
@@ -246,6 +247,7 @@ impl Peer {
             is_hidden: net.links.own_vitals().reach.is_hidden(),
             go_between: net.me.via.map(|via| via.id),
             mapped: self.mapped,
+            through_door: net.links.own_door().and_then(|door| Some(self.doors.url_of(door.id)?.to_string())),
             dht_answers: self.dht.answers,
             dht_refuses: self.dht.refuses,
             cell: self.player.cell(),
@@ -258,6 +260,7 @@ impl Peer {
                 .collect(),
             homestead: self.player.private().and_then(|private| self.env.game.homestead(private)),
             friends: self.friends.releases(net),
+            on_backup: self.host.cells_on_backup() as u32,
             knows_homestead: self.player.private().is_some(),
             home_is_full: !net
                 .world

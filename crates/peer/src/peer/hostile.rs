@@ -271,6 +271,11 @@ impl Peer {
         self.env.planted = planted;
     }
 
+    /// As faulty memory might: this peer's state of `cell` takes an action that no log has, and no event shows.
+    pub fn spoil(&mut self, cell: CellId, player: PlayerId, action: &[u8]) -> bool {
+        self.host.state_to_spoil(cell).is_some_and(|state| state.spoil(player, action))
+    }
+
     /// Has a cell thawed that it votes in, though the cell is not frozen, and the world too small for that.
     pub fn give_up_on(&mut self, cell: CellId) {
         self.host.give_up_on(&mut self.env, cell);
@@ -327,7 +332,7 @@ impl Peer {
                 export(to, Export::Notice(TransferNotice::Delivered(Departure { number, epoch }, player)))
             }
             Lie::Reserved { to, player, id } => {
-                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX })
+                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX, is_crowded: false })
             }
             Lie::Moved(player) => {
                 export(tree::home_of(&world, player), Export::Notice(TransferNotice::Moved(player, far(cell))))
@@ -336,7 +341,7 @@ impl Peer {
                 Message::Answer(cell, Answer::Outcome(key, Outcome::Saved { cell, version: Version(1) }))
             }
             Lie::Overloaded(key) => Message::Answer(cell, Answer::Overloaded(key)),
-            Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
+            Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login::new(u32::MAX, [0; 8]))),
             Lie::Forked => Message::Answer(cell, Answer::Forked),
             Lie::TooOld(member) => {
                 let (ancestry, (proof, lacked)) = (crate::message::Ancestry::TooOldToTell, Default::default());
@@ -428,9 +433,10 @@ impl Peer {
             }
             Lie::Invite => invite(Vec::new(), vec![me]),
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell, account: Box::default() }),
-            Lie::Wake(child, voters) => {
-                Message::Seat(child, SeatTalk::Wake { parent: cell, era: Default::default(), rules: 0, voters })
-            }
+            Lie::Wake(child, voters) => Message::Seat(
+                child,
+                SeatTalk::Wake { parent: cell, era: Default::default(), rules: 0, voters, is_dormant: false },
+            ),
             Lie::Frozen(custodian) => {
                 Message::Request(custodian, CellRequest::Thaw(cell, ThawTalk::Begin(hint(vec![me]))))
             }
@@ -454,10 +460,14 @@ impl Peer {
                     after: Epoch(1),
                     founders: vec![(seat, victim)],
                 };
+                // It names itself as all of the custodian's voters.
+                let (net, mut certificate) = (&self.env.net, group::ExportCertificate::unsigned(vec![me.id]));
+                let subject = founding.subject(&net.world, cell, ward);
+                certificate.add(subject, me.id, certificate.attest(&net.identity, subject, None));
                 Message::Deposit {
                     ward,
                     custodian: cell,
-                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me] }),
+                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me], certificate }),
                 }
             }
             Lie::Succeeded(ward) => {
@@ -527,7 +537,7 @@ impl Peer {
                 )
             }
             Demand::SessionRequest(asked) => {
-                let login = Login { number: 1 << 10, nonce: [0; 8] };
+                let login = Login::new(1 << 10, [0; 8]);
                 Message::Request(
                     cell,
                     CellRequest::Enter(Box::new(Entrance {
@@ -541,6 +551,7 @@ impl Peer {
                         seen: None,
                         fresh_at: None,
                         reached: None,
+                        needs_view: true,
                     })),
                 )
             }

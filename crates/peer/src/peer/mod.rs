@@ -6,6 +6,7 @@ mod bundles;
 mod chores;
 mod clients;
 mod dispatch;
+mod doors;
 mod filing;
 #[cfg(test)]
 mod gate_tests;
@@ -20,6 +21,7 @@ mod moderation;
 mod orders;
 mod outlook;
 mod overview;
+mod questions;
 mod screening;
 mod signing;
 mod staff;
@@ -28,6 +30,7 @@ mod succession;
 #[cfg(test)]
 pub(crate) mod tests;
 pub(crate) mod trace;
+pub(crate) mod visitor;
 mod waiting;
 
 use std::net::SocketAddr;
@@ -46,6 +49,7 @@ pub(crate) use self::invites::Spared;
 use crate::admission::{Applicant, BanSync, Gate, Gossip};
 use crate::discovery::{self, DhtUse, HostNames};
 use crate::disk::Waiter;
+use crate::doors::Doors;
 use crate::env::Env;
 use crate::friends::Friends;
 use crate::host::Host;
@@ -75,6 +79,8 @@ pub struct Peer {
     friends: Friends,
     status_askers: Vec<waiting::StatusAsker>,
     host_names: HostNames,
+    doors: Doors,
+    visitor: Option<Box<visitor::Visitor>>,
     announcer: Option<Box<Announcer>>,
     successors: Heard,
     allowances: Allowances,
@@ -104,7 +110,7 @@ pub struct Peer {
     /// As the disk has it.
     was_hidden: bool,
     /// See [`Self::only_visit`].
-    is_visitor: bool,
+    only_collects: bool,
     course: Course,
     unsynced: Vec<(Time, Batch)>,
 }
@@ -189,11 +195,16 @@ impl Peer {
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
+            Input::CellRestored(restored) => self.host.on_restored(&mut self.env, restored),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
+            Input::GamePanicked(fault) => {
+                self.env.report_fault(fault.cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault)
+            }
             Input::ClientCame(client) => {
                 self.player.on_client(client);
                 self.greet(client);
             }
+            Input::Request(client, request) if self.visitor.is_some() => self.on_visitors_request(client, request),
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => {
                 self.player.forget(now, client);
@@ -270,6 +281,7 @@ impl Peer {
         self.heed_fault();
         effects.append(&mut self.env.net.effects);
         effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
+        self.env.net.end_turn();
         if now >= self.exit_at() {
             self.course = Course::Gone;
             effects.extend(self.host.kept_votes(&self.env.net).map(Effect::Note));
@@ -284,8 +296,10 @@ impl Peer {
             [routes.wake(), chunks.wake(), feeds.wake(), self.host.wake(), self.player.wake, self.inquiries.wake()];
         parts
             .into_iter()
+            .chain([self.host.restoring_wake()])
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
             .chain([net.bundles.wake(), self.overviews.wake(), self.signer.wake(), self.filer.wake()])
+            .chain([net.processor.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .chain(self.status_askers.iter().map(|asker| asker.due))
@@ -363,6 +377,9 @@ impl Peer {
                     Waiter::Send(to, message) => self.env.net.send(&to, *message),
                     Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),
                 }
+            }
+            if self.env.net.now >= self.host.restoring_wake() {
+                self.host.tend_restoring(&mut self.env);
             }
             self.heed_fault();
             self.host.drive(&mut self.env);

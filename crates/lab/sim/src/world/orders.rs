@@ -21,6 +21,11 @@ impl Sim {
             self.judge.observe(now, happening);
         }
         match order {
+            Order::Crash { peer, .. } | Order::Pause(peer) | Order::Vanish(peer) => self.tell_visitors_of(peer, false),
+            Order::Resume(peer) => self.tell_visitors_of(peer, true),
+            _ => {}
+        }
+        match order {
             Order::Start { peer, arrival, inviter } => self.start(peer, arrival, inviter),
             Order::Terminate(peer) => self.engine.with(peer, |host, context| host.terminate(context)),
             Order::Vanish(peer) => self.vanish(peer),
@@ -53,6 +58,10 @@ impl Sim {
             Order::GoHome(peer) => {
                 self.engine.with(peer, |host, context| host.play(context, |player, moves| player.go_home(now, moves)))
             }
+            Order::BackUp(peer) => self.engine.with(peer, |host, context| {
+                host.back_up(&self.population);
+                host.play(context, |_, _| {});
+            }),
             Order::Began { .. } | Order::Degraded(_) | Order::Dispersed(_) => {}
             Order::Settle => drop(self.engine.with_all(|host, _| {
                 host.player.settle(now);
@@ -62,6 +71,13 @@ impl Sim {
     }
 
     fn start(&mut self, peer: PeerNo, arrival: Arrival, inviter: PeerNo) {
+        if self.population.is_visitor(peer) {
+            let invite = (arrival == Arrival::New).then(|| self.invite_from(inviter));
+            let invite = invite.map(|own| self.population.first_invite(peer, own));
+            return self
+                .engine
+                .with(peer, |host, context| host.open_page(context, &self.population, invite, Default::default()));
+        }
         let host = self.engine.host(peer);
         let knows_nobody = host.disk.contents.records.is_empty();
         let origin = match arrival {
@@ -81,6 +97,15 @@ impl Sim {
             host.boot(context, &self.population, origin, self.options.planted);
         });
         self.rendezvous.iter_mut().for_each(|rendezvous| rendezvous.on_start(self.engine.now(), peer));
+    }
+
+    /// Their recorders, that is. The pages find out for themselves.
+    fn tell_visitors_of(&mut self, door: PeerNo, is_there: bool) {
+        if self.population.is_door(door) {
+            self.engine.with_all(|host, context| {
+                (host.visits() == Some(door)).then(|| host.recorder.has_a_door(context.now, is_there))
+            });
+        }
     }
 
     fn vanish(&mut self, peer: PeerNo) {

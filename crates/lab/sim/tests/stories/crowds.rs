@@ -60,7 +60,8 @@ fn muffle(sim: &mut Sim, relay: PeerNo) -> Arc<Mutex<Tape>> {
     let tape = Arc::new(Mutex::new(Tape::new()));
     let caught = tape.clone();
     sim.intercept(move |_, from, to, packet| {
-        if from != relay || packet.lane != Lane::Prompt {
+        let is_message = packet.lane == Lane::Prompt || is_of_kind(packet, "Message Feed");
+        if from != relay || !is_message {
             return Verdict::Pass;
         }
         caught.lock().unwrap().push((from, to, packet.clone()));
@@ -143,9 +144,7 @@ fn a_crowd_soon_leaves_a_relay_whose_household_begins_to_upload() {
     assert_eq!(sim.status(relay).feeding, 0);
 }
 
-/// Known issue 621.
 #[test]
-#[should_panic(expected = "not within 3 s: another coordinates")]
 fn a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload() {
     let (mut longest, mut elections) = (Duration::ZERO, 0);
     for seed in 1..=4 {
@@ -196,7 +195,9 @@ fn a_relay_that_alters_batches_is_not_believed_and_is_replaced_within_a_second()
     while sim.now() < since + secs(5) {
         sim.run_for(Duration::from_millis(5));
         let caught = std::mem::take(&mut *tape.lock().unwrap());
-        for (from, to, packet) in caught.into_iter().filter(|(.., packet)| packet.head.len() > 90) {
+        // The relay may also coordinate a cell, whose followers would rightly find a fork in an altered append.
+        let is_altered = |it: &Packet| it.head.len() > 90 && !crate::short_cuts::is(it, "Message Group");
+        for (from, to, packet) in caught.into_iter().filter(|(.., packet)| is_altered(packet)) {
             // Among the events, which the digest and the signature follow.
             let mut head = packet.head.to_vec();
             head[packet.head.len() - 84 - altered % 4] ^= 1;
