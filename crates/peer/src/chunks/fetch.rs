@@ -11,7 +11,7 @@ use super::{Ask, Chunks, Copy, Presence, Reader, Shun, Source};
 use crate::Note;
 use crate::message::{ChunkTalk, Message};
 use crate::net::{Net, Signal};
-use crate::sizes::{AWAITED, ENDANGERED, GROUP_SIZE};
+use crate::sizes::{AWAITED, ENDANGERED, GROUP_SIZE, SHED_FLOOR};
 
 /// Chunks asked for at once. With 64 KB pages this fills about half of a 50 Mbit/s downlink.
 const MAX_ASKED: usize = 8;
@@ -19,6 +19,9 @@ const MAX_ASKED: usize = 8;
 /// so a deposit's chunk may be asked of a holder that still owes a few small ones.
 const SMALL: u32 = 4 << 10;
 const SMALL_AT_ONCE: usize = 4;
+/// In a backlog each ask waits a second at its holder, so the fewer holders a cell has left, the slower its copy would be.
+/// One that is down to its last few asks each for so many chunks at once.
+const DESPERATE_AT_ONCE: usize = 3;
 /// A holder's uplink is shared by all its recruits.
 const ASK_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a holder that was busy, or lacked a chunk, is left alone.
@@ -182,6 +185,7 @@ impl Chunks {
         let only_rescues = yielding == 0 && rescues.clone().count() > 2 && rescues.clone().any(is_under_way);
         let is_due =
             |copy: &&mut Copy| net.condition() == Condition::Well && (copy.ahead < ENDANGERED || !only_rescues);
+        let is_backlog = self.copies.len() > 2 && !net.is_small_world();
         let (last, first) = self.copies.split_at_mut(yielding);
         for copy in first.iter_mut().chain(last).filter(is_due).collect::<Vec<_>>() {
             // A copy through a forwarder costs a third peer as much as it costs the holder.
@@ -205,6 +209,7 @@ impl Chunks {
                 [one, other] if good == 2 && outclasses(&other, &one) => Some(one),
                 _ => None,
             };
+            let is_desperate = is_backlog && copy.witness.is_some() && (AWAITED + 1..SHED_FLOOR).contains(&copy.ahead);
             // Holders are taken in turn, so that one who lacks a chunk is not always asked for the same.
             copy.turn += 1;
             for holder in
@@ -212,7 +217,11 @@ impl Chunks {
             {
                 let mut asks = self.asked.iter().filter(|ask| ask.holder.id == holder.id);
                 let may_overlap = |ask: &Ask| copy.witness.is_none() && ask.chunk.len <= SMALL;
-                let engaged = asks.clone().count() >= SMALL_AT_ONCE || !asks.all(may_overlap) || is_shunned(holder);
+                let has_enough = match asks.clone().count() {
+                    count if is_desperate && is_good(net, holder) => count >= DESPERATE_AT_ONCE,
+                    count => count >= SMALL_AT_ONCE || !asks.all(may_overlap),
+                };
+                let engaged = has_enough || is_shunned(holder);
                 // Where many say goodbye at once, there may be no other holder.
                 let answers = net.standing(holder.id) == Standing::Up || good == 0 && net.is_leaving(holder.id);
                 // An older ask is with a holder that is too slow to fill anything.
