@@ -139,9 +139,12 @@ pub(crate) enum Relation {
 
 impl Log {
     pub(crate) fn position(&self) -> Position {
-        let index = self.applied;
-        let (epoch, chain) = self.link(index).expect("the applied entry is in the log");
-        Position { index, epoch, chain, opening: self.opening_of(index).unwrap_or_default() }
+        self.position_at(self.applied).expect("the applied entry is in the log")
+    }
+
+    pub(crate) fn position_at(&self, index: Index) -> Option<Position> {
+        let (epoch, chain) = self.link(index)?;
+        Some(Position { index, epoch, chain, opening: self.opening_of(index).unwrap_or_default() })
     }
 
     fn is_too_old(&self, position: &Position) -> bool {
@@ -173,6 +176,11 @@ impl Group {
     /// The last entry that was handed to the owner as committed.
     pub fn position(&self) -> Position {
         self.node.store().position()
+    }
+
+    /// The hash of the log up to `index`, from the checkpoint to the last entry.
+    pub fn hash_at(&self, index: Index) -> Option<LogHash> {
+        Some(self.node.store().link(index)?.1)
     }
 
     /// Whether `position` is of another history. Of one that lies beyond ours that can seldom be told.

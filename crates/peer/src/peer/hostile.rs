@@ -163,6 +163,10 @@ pub fn kinds_of(bytes: &[u8]) -> Option<(Vec<String>, usize)> {
     Some((kinds(&message), bytes.len() - rest.len()))
 }
 
+pub fn is_a_bundle(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Bundle(_)))
+}
+
 /// Whether a packet lets its receiver into a cell, or shows it any of the contents.
 pub fn shows_a_cell(head: &[u8]) -> bool {
     match message_in(head) {
@@ -265,6 +269,11 @@ impl Peer {
     /// Gives this peer a bug that the others lack.
     pub fn plant(&mut self, planted: wire::Planted) {
         self.env.planted = planted;
+    }
+
+    /// As faulty memory might: this peer's state of `cell` takes an action that no log has, and no event shows.
+    pub fn spoil(&mut self, cell: CellId, player: PlayerId, action: &[u8]) -> bool {
+        self.host.state_to_spoil(cell).is_some_and(|state| state.spoil(player, action))
     }
 
     /// Has a cell thawed that it votes in, though the cell is not frozen, and the world too small for that.
@@ -450,10 +459,14 @@ impl Peer {
                     after: Epoch(1),
                     founders: vec![(seat, victim)],
                 };
+                // It names itself as all of the custodian's voters.
+                let (net, mut certificate) = (&self.env.net, group::ExportCertificate::unsigned(vec![me.id]));
+                let subject = founding.subject(&net.world, cell, ward);
+                certificate.add(subject, me.id, certificate.attest(&net.identity, subject, None));
                 Message::Deposit {
                     ward,
                     custodian: cell,
-                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me] }),
+                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me], certificate }),
                 }
             }
             Lie::Succeeded(ward) => {
@@ -537,6 +550,7 @@ impl Peer {
                         seen: None,
                         fresh_at: None,
                         reached: None,
+                        needs_view: true,
                     })),
                 )
             }

@@ -2,6 +2,7 @@
 
 mod allowance;
 mod boot;
+mod bundles;
 mod chores;
 mod clients;
 mod dispatch;
@@ -189,6 +190,9 @@ impl Peer {
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
+            Input::GamePanicked(fault) => {
+                self.env.report_fault(fault.cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault)
+            }
             Input::ClientCame(client) => {
                 self.player.on_client(client);
                 self.greet(client);
@@ -284,7 +288,7 @@ impl Peer {
         parts
             .into_iter()
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
-            .chain([self.overviews.wake(), self.signer.wake(), self.filer.wake()])
+            .chain([net.bundles.wake(), self.overviews.wake(), self.signer.wake(), self.filer.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .chain(self.status_askers.iter().map(|asker| asker.due))

@@ -114,6 +114,10 @@ impl Host {
                     self.fill(env, cell, member, seat, snapshot);
                     if let Some((replica, &(first, _))) = self.touch(cell).zip(voters.first()) {
                         replica.group.begin_with(env.net.now, first);
+                        replica.pacing.hurry(env.net.now);
+                    }
+                    if let Some((candidate, request)) = self.seats.take_early(cell) {
+                        self.on_group(env, candidate, cell, request);
                     }
                     self.drive(env);
                 }
