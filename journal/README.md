@@ -29,6 +29,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The checker: strict with evidence, silent without](checker.md)
 - [Congestion beyond our own line: loss must make a peer send less](congestion.md)
 - [What trouble makes a peer send](storms.md)
+- [Repairs in a storm, at night and in a launch](repairs-at-night.md)
 - [A crowd among strangers](crowd-among-strangers.md)
 - [When a crowd loses its coordinator](crowd-failover.md)
 - [A rush on weak hosts](rush.md)
@@ -655,6 +656,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 531: [531. A made-up key got a vote at once](bug-531-made-up-key-votes-at-once.md)
 - 532: [532. What a liar does among under five outlasts it](bug-532-liar-among-few.md)
 - 533: [533. A voter is still behind long after a burst](bug-533-voter-behind-after-a-burst.md)
+- 770: [Lookups miss a parent that the world has outgrown](bug-770-outgrown-parent.md)
 - 534: [534. Honest peers raise `forked` beside a lying follower](bug-534-forked-beside-a-lying-follower.md)
 - 535: [535: an avatar lacks an item after most peers crash](bug-535-item-missing-after-crashes.md)
 - 540: [540. A player was held up, and was not told](bug-540-held-up-and-not-told.md)

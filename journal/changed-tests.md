@@ -1103,3 +1103,4 @@ No second reader yet.
 | `stalls::cells_that_only_await_their_turn_are_said_to` | 800 cells, in place of 200. Its assertion is the same. | With [bundles](upkeep.md), no cell of 200 still waited when it looked. |
 | `many_cells::after_all_have_rebooted_…`, `so_it_does_…` and `the_death_of_…` | Shorter limits, and a cell that is asked for must commit in 3 s. | Stricter only. |
 | The two expected failures of 483 and 484 in `many_cells` | Now ordinary tests. | They pass unchanged. |
+| The swarm's `every_voter_catches_up_after_…` and `worlds_with_a_far_voter_…` | The first is an ordinary test, and the second allows no failure. | Stricter only: [533](bug-533-voter-behind-after-a-burst.md) is mended. |

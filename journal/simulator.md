@@ -84,6 +84,24 @@ Our wrong guesses:
 
 No function of the peer's is now above 3% by itself. The next halving must come from doing less, not from doing it faster.
 
+### Signatures
+
+At thousands of peers they had been measured at 31% of the time, since the shared cache of 4,096 proofs no longer held them. A run without liars or a script now signs with a stand-in of the same size.
+The others sign for real, and note each signature as proven when it is made, in a cache of 131,072. The report's `lab.signatures_modelled` says which.
+
+| `worldwide`, 150 peers for their first 18 s, dev profile, side by side at a load of 60 | processor s | digest |
+| --- | --- | --- |
+| Before | 39.1 | 1fbc4c72 |
+| Real, and remembered | 39.0 | the same |
+| The stand-in | 34.6 | the same |
+
+That is one run each, and the middle row should have gained a few percent. We did not run a large world.
+
+**Wrong guess: that the tests would gain a third too.** Signatures were 7% of the crowd's stories and of the hour of churn, 9% of 400 peers and 12% of the swarm. In all four the rest is flat: `link` 11 to 19%,
+`peer` 9 to 10%, the allocator 7 to 10%, quinn 7 to 10% where it runs, copying 5%, encoding 4 to 7%. The allocator's hottest instruction waits for a cold free block.
+On that machine a peer's second cost about 5.5 ms at 160 peers, and 13 ms in a cold start, which wakes a host 890 times a second. So **2 ms is not shown,** and must come from peers that do less.
+We did not change the dev profile, since every variant costs a whole build.
+
 ### Threads that stay awake
 
 A day at 1,000 peers would not finish in three hours on nine threads, which were only 64% busy. A window there lasts under a millisecond, and the pool's threads

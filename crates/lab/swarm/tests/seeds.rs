@@ -100,9 +100,7 @@ fn voters_who_sleep_through_many_changes_play_again() {
 
 #[test]
 fn worlds_with_a_far_voter_keep_their_promises_and_play_on_after_many_megabytes() {
-    let failures = first_worlds(Twist::FarVoter.on(0), 0, 12).failures;
-    let is_known = |it: &Failure| matches!(it, Failure::NoRecovery(why) if why.contains("long after"));
-    assert!(failures.values().all(is_known) && failures.len() <= 2, "{failures:?}");
+    assert_all_pass(Twist::FarVoter, 0, 12);
 }
 
 #[test]
@@ -110,9 +108,7 @@ fn a_player_who_is_held_up_among_faults_is_told_so() {
     recovers(&draw(37_101_148));
 }
 
-/// Known issue 533.
 #[test]
-#[should_panic(expected = "long after")]
 fn every_voter_catches_up_after_more_murals_than_a_cell_can_take() {
     let scenario = draw(Twist::FarVoter.on(SMALL_WORLDS + 4));
     (0..16).for_each(|nth| recovers(&Scenario { seed: scenario.seed + nth, ..scenario.clone() }));
