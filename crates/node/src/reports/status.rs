@@ -23,6 +23,10 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
     sheet.section("Waiting", super::waiting::sentences(status, silence, reader).iter().flat_map(|it| wrap(it)));
     sheet.section("Updates", super::updates::sentences(status).iter().flat_map(|it| wrap(it)));
+    if status.on_backup > 0 {
+        let words = "cells rest on this peer and the backup that it has founded the world on. Keep both, until others host them.";
+        sheet.section("Backup", wrap(&format!("{} {words}", status.on_backup)));
+    }
     for successor in &status.successors {
         sheet.section("Successor", wrap(&super::successors::with_advice(successor, reader)));
     }
@@ -104,8 +108,8 @@ pub fn restored(why: Restored, reader: &Reader) -> String {
              confirm it. If it was the last to leave there are none."
         }
         Restored::Contested => {
-            "Another player's peer says that this folder is an old copy, or its files or other hardware suggest so. It \
-             saves nothing until other voters confirm it. If its disk has not been restored, and no clone of it has run, \
+            "Another player's peer says that this folder is an old copy, or its files suggest so, or its disk is in another \
+             machine. It saves nothing until other voters confirm it. If its disk has not been restored, and no clone of it has run, \
              `driftmoor vouch` opens it, once any peer that says otherwise is expelled. Otherwise put the newest \
              copy back, if there is one."
         }

@@ -9,6 +9,7 @@ mod leadership;
 mod membership;
 mod recovery;
 mod replica;
+mod restoring;
 mod storage;
 mod thaw;
 mod upkeep;
@@ -33,6 +34,8 @@ pub(crate) use self::recovery::sleeping::{SetAside, SleepingRecord};
 pub(crate) use self::recovery::sleeping::{sleeping_seats, superseded_log};
 pub(crate) use self::recovery::verdict::Verdict;
 use self::replica::{Fate, Replica};
+use self::restoring::Restoring;
+pub(crate) use self::restoring::dormant_record;
 use self::storage::limits::Allowance;
 use self::storage::snapshots::PendingSnapshots;
 use self::thaw::deposits::Deposits;
@@ -51,6 +54,7 @@ pub(crate) struct Host {
     replicas: BTreeMap<CellId, Box<Replica>>,
     sleeping: SleepingLogs,
     seats: Seats,
+    restoring: Restoring,
     called_seats: CalledSeats,
     ignored_twins: BTreeSet<PeerId>,
     withheld_seats: BTreeSet<(PeerId, CellId)>,
@@ -272,6 +276,9 @@ impl Host {
 
     /// A crowd's recruit is most likely its next coordinator, for whom all its players wait. So a follower may fill its line.
     pub fn class_of_copy(&self, net: &Net, chunk: Hash, ahead: usize) -> Class {
+        if ahead == crate::sizes::FOR_A_BACKUP {
+            return Class::Repair;
+        }
         // A follower sees nothing of those who wait outside. But only they make a whole group's copy so urgent.
         let is_awaited = |it: &Replica| ahead == AWAITED && it.is_stirring() && it.members().count() >= ENDANGERED;
         let mut crowded =

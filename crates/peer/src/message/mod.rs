@@ -6,6 +6,7 @@ mod answer;
 mod append;
 mod appended;
 mod bans;
+mod brief;
 mod bundle;
 mod chunk;
 mod comparison;
@@ -218,6 +219,10 @@ impl Message {
                 matches!(body, CellMessage::Offer { .. } | CellMessage::Reserved { .. } | CellMessage::Deliver(..))
             }
             Self::Answer(_, Answer::SessionReply(reply)) => reply.asked == 0,
+            // A newcomer's first crossing is from its home.
+            Self::Request(_, CellRequest::Enter(entrance)) => entrance.start.is_some(),
+            Self::Request(_, CellRequest::Apply(_) | CellRequest::Expect { .. }) => true,
+            Self::Answer(_, Answer::Admission(Ok(_))) => true,
             _ => false,
         }
     }

@@ -40,6 +40,8 @@ enum Account {
     Backup,
     /// A reserve for the questions and answers of a poll for bans and expulsions.
     Poll,
+    /// An eavesdropper can repeat these, and must not use up the others.
+    Unproven,
     Other,
 }
 
@@ -70,6 +72,10 @@ impl Allowances {
             _ => &[Account::Other],
         };
         accounts.iter().any(|&account| self.charge(now, (from, account), cost))
+    }
+
+    pub fn admit_unproven(&mut self, now: Time, from: PeerId, message: &Message) -> bool {
+        cost_of(message).is_none_or(|cost| self.charge(now, (from, Account::Unproven), cost))
     }
 
     fn charge(&mut self, now: Time, debtor: (PeerId, Account), cost: Duration) -> bool {
@@ -163,7 +169,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Friends { .. } => 250,
         Message::Route(_, RouteTalk::Afar(..)) | Message::Request(_, CellRequest::Mail(..)) => 100,
         // A cell to hash. What is sent of it is paced as chunks are.
-        Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { .. }) => 20,
+        Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { .. } | CopyTalk::Digest { .. }) => 20,
         // A piece to read, which is then paced in the same way, or the whole folder.
         Message::Copies(CopyTalk::CollectPart { part: Part::Piece(..), .. }) => 2,
         Message::Copies(CopyTalk::CollectPart { part: Part::Index, .. }) => 1000,

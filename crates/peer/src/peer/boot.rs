@@ -87,6 +87,7 @@ impl Peer {
             distrusted: Vec::new(),
             goodbye: None,
             crowd_meter: Default::default(),
+            processor: Default::default(),
             sent: 0,
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),
@@ -95,6 +96,7 @@ impl Peer {
             effects: Vec::new(),
             repeats: Default::default(),
             pair_keys: Default::default(),
+            asker: None,
         };
         // They are on the disk already.
         net.lineages.bans.take_records();
@@ -129,6 +131,7 @@ impl Peer {
         };
         let former = record(Record::FormerCells).and_then(|former| decode(former).ok()).unwrap_or_default();
         let mut host = Host::load(&mut env, cells, former, doubt)?;
+        host.load_dormant(record(Record::Dormant));
         host.verdict = record(Record::Verdict).and_then(|verdict| decode(verdict).ok()).unwrap_or_default();
         for clocks in [Record::Clocks, Record::NewClocks] {
             let clocks: Clocks = record(clocks).and_then(|clocks| decode(clocks).ok()).unwrap_or_default();

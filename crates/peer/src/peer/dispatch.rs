@@ -77,6 +77,8 @@ impl Peer {
                         None => {}
                     }
                 }
+                link::Output::Question { from, head, asked } => self.on_question(from, &head, asked),
+                link::Output::Met(contact) => admission::heard(net, contact),
                 link::Output::Health { peer, health, firsthand } => {
                     tracing::debug!(?peer, ?health, firsthand, "health");
                     match health {
@@ -170,7 +172,7 @@ impl Peer {
             Message::Overlay(message) => {
                 let hint = message.cell().and_then(|cell| host.hint(&env.net, cell));
                 let elsewhere = message.cell().filter(|_| hint.is_none());
-                let is_trusted = admission::is_trusted(&mut env.net, from);
+                let is_trusted = env.net.asker.is_none() && admission::is_trusted(&mut env.net, from);
                 env.net.overlay.receive_from(env.net.now, from, is_trusted, message, |_| hint);
                 // Its last words would put it back into the table.
                 env.net.is_leaving(from.id).then(|| env.net.overlay.lost(from.id));
@@ -319,6 +321,9 @@ impl Peer {
             Message::Chunk(hash, talk) => {
                 matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));
                 matches!(talk, ChunkTalk::Lack).then(|| self.inquiries.on_lack(&mut env.net, from.id, hash));
+                if matches!(talk, ChunkTalk::Lack | ChunkTalk::Busy) {
+                    self.inquiries.fetching.on_refusal(env.net.now, from.id, hash, matches!(talk, ChunkTalk::Busy));
+                }
                 match talk {
                     ChunkTalk::Want { ahead } => {
                         let class = host.class_of_copy(&env.net, hash, ahead);
@@ -342,6 +347,8 @@ impl Peer {
             }
             CopyTalk::Clocks { serial } => self.host.serve_clocks(net, from, serial),
             CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
+            CopyTalk::Digest { serial, cell, stretch } => self.host.serve_digest(net, from, serial, cell, stretch),
+            CopyTalk::Digested { serial, digest } => self.inquiries.on_digest(net, from.id, serial, digest),
             CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
         }
     }

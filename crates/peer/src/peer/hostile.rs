@@ -332,7 +332,7 @@ impl Peer {
                 export(to, Export::Notice(TransferNotice::Delivered(Departure { number, epoch }, player)))
             }
             Lie::Reserved { to, player, id } => {
-                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX })
+                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX, is_crowded: false })
             }
             Lie::Moved(player) => {
                 export(tree::home_of(&world, player), Export::Notice(TransferNotice::Moved(player, far(cell))))
@@ -433,9 +433,10 @@ impl Peer {
             }
             Lie::Invite => invite(Vec::new(), vec![me]),
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell, account: Box::default() }),
-            Lie::Wake(child, voters) => {
-                Message::Seat(child, SeatTalk::Wake { parent: cell, era: Default::default(), rules: 0, voters })
-            }
+            Lie::Wake(child, voters) => Message::Seat(
+                child,
+                SeatTalk::Wake { parent: cell, era: Default::default(), rules: 0, voters, is_dormant: false },
+            ),
             Lie::Frozen(custodian) => {
                 Message::Request(custodian, CellRequest::Thaw(cell, ThawTalk::Begin(hint(vec![me]))))
             }

@@ -20,6 +20,7 @@ mod moderation;
 mod orders;
 mod outlook;
 mod overview;
+mod questions;
 mod screening;
 mod signing;
 mod staff;
@@ -189,6 +190,7 @@ impl Peer {
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
+            Input::CellRestored(restored) => self.host.on_restored(&mut self.env, restored),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
             Input::GamePanicked(fault) => {
                 self.env.report_fault(fault.cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault)
@@ -273,6 +275,7 @@ impl Peer {
         self.heed_fault();
         effects.append(&mut self.env.net.effects);
         effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
+        self.env.net.end_turn();
         if now >= self.exit_at() {
             self.course = Course::Gone;
             effects.extend(self.host.kept_votes(&self.env.net).map(Effect::Note));
@@ -287,8 +290,10 @@ impl Peer {
             [routes.wake(), chunks.wake(), feeds.wake(), self.host.wake(), self.player.wake, self.inquiries.wake()];
         parts
             .into_iter()
+            .chain([self.host.restoring_wake()])
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
             .chain([net.bundles.wake(), self.overviews.wake(), self.signer.wake(), self.filer.wake()])
+            .chain([net.processor.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .chain(self.status_askers.iter().map(|asker| asker.due))
@@ -366,6 +371,9 @@ impl Peer {
                     Waiter::Send(to, message) => self.env.net.send(&to, *message),
                     Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),
                 }
+            }
+            if self.env.net.now >= self.host.restoring_wake() {
+                self.host.tend_restoring(&mut self.env);
             }
             self.heed_fault();
             self.host.drive(&mut self.env);
