@@ -9,7 +9,7 @@
 //!   first to notice raises an [alarm](Links::alarm), and the others check for themselves.
 //! - **Which way?** Where a pair cannot talk, a third peer forwards their datagrams unread (`paths`, `forwarders`), so a peer that only
 //!   we cannot reach is not down. A peer behind a home router finds that out (`reach`), and is called through a rendezvous peer
-//!   while a hole is punched.
+//!   while a hole is punched. One without UDP sends everything through a door (`carrier`).
 //! - **When?** Every byte passes one scheduler, which keeps the home router's queue short and does the waiting here, by
 //!   [`Class`]. Its pace comes from `probing` for the capacity and from watching the `uplink` for a queue. What they find
 //!   is told to others as [`Vitals`], by which duties are given out. So is the [`Location`] that round trips show (`locating`).
@@ -22,6 +22,7 @@
 
 mod api;
 mod bucket;
+mod carrier;
 mod downlink;
 mod expected;
 mod families;
@@ -45,6 +46,7 @@ mod trace;
 mod transport;
 mod twins;
 mod uplink;
+mod visitors;
 mod vitals;
 
 use std::collections::VecDeque;
@@ -52,6 +54,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Stay, Usage, Vitals, is_ping};
+pub use carrier::DoorCall;
 pub use location::Location;
 pub use messages::Care;
 pub use sessionless::Brief;
@@ -94,6 +97,9 @@ pub struct Links {
     locating: Locating,
     seeking: Bucket,
     expected: Expected,
+    carrier: carrier::Carrier,
+    /// It runs at a door, under a borrowed key.
+    is_visitor: bool,
     outputs: VecDeque<Output>,
     filter: Option<Filter>,
 }
@@ -117,6 +123,8 @@ impl Links {
             locating: Locating::default(),
             seeking: Bucket::default(),
             expected: Expected::default(),
+            carrier: carrier::Carrier::new(),
+            is_visitor: identity.lender().is_some(),
             outputs: VecDeque::new(),
             filter: None,
         }
@@ -155,12 +163,18 @@ impl Links {
             self.tend_trial(now);
         }
         if self.probing.wake <= now {
-            self.tend_probing(now);
+            match self.has_own_line() {
+                true => self.tend_probing(now),
+                false => self.probing.wake = Time::NEVER,
+            }
+        }
+        if self.carrier.wake <= now {
+            self.tend_carrier(now);
         }
     }
 
     pub fn next_wake(&self) -> Time {
-        let soonest = if self.outputs.is_empty() { self.expected.next_wake() } else { Time(0) };
+        let soonest = if self.outputs.is_empty() { self.expected.next_wake().min(self.carrier.wake) } else { Time(0) };
         self.table
             .next_wake()
             .min(self.transport.next_wake())
@@ -186,6 +200,7 @@ impl Links {
         }
         self.transport.flush(now);
         self.watch_uplink(now);
+        self.load(now);
         self.transport.outgoing.drain(..)
     }
 

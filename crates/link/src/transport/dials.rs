@@ -70,7 +70,9 @@ impl Transport {
         if let (Stage::Handshake(handshake), Some(alt)) = (&mut self.session(id).stage, to.alt) {
             handshake.fallback = Some(Path::Direct(alt.get())).filter(|it| !handshake.ruled_out.contains(it));
         }
-        if let Some(via) = to.via.filter(|via| via.id != to.id && self.dial(now, &via.contact()).is_some()) {
+        if self.doors.own.is_some() {
+            self.try_own_door(now, id, &to);
+        } else if let Some(via) = to.via.filter(|via| via.id != to.id && self.dial(now, &via.contact()).is_some()) {
             self.try_path(now, id, Path::Via(via.id), true);
         }
         id

@@ -24,13 +24,16 @@ pub mod connection;
 mod datagram;
 mod dialling;
 mod dials;
+mod doors;
 mod exchanges;
 mod fragments;
 mod halves;
 mod handshake;
 pub mod hostile;
+mod loans;
 mod meter;
 mod mtu;
+mod queries;
 mod quic;
 mod quinn;
 mod refusals;
@@ -116,6 +119,8 @@ pub struct Arrival {
     /// It has [shown](validation) that the peer is now at this address.
     pub is_validated: bool,
     pub echo: Option<Echo>,
+    /// The key that opened its session, if that was a door's.
+    pub lent_key: Option<PeerId>,
     pub packets: Vec<Packet>,
 }
 
@@ -145,6 +150,8 @@ pub struct Transport {
     pub exchanges: Exchanges,
     /// Its family is dialled first.
     pub own_addr: Option<SocketAddr>,
+    pub doors: doors::Doors,
+    pub loans: loans::Loans,
 
     me: PeerId,
     credentials: Credentials,
@@ -200,6 +207,8 @@ impl Transport {
             exchanges: Exchanges::default(),
             fills_its_router: false,
             own_addr: None,
+            doors: Default::default(),
+            loans: loans::Loans::new(world),
             me: identity.id(),
             credentials,
             tokens: Tokens::new(identity, world, entropy),
@@ -225,32 +234,6 @@ impl Transport {
             forwarding: Bucket::default(),
             complaints: Default::default(),
         }
-    }
-
-    pub fn sessions(&self) -> usize {
-        self.sessions.len()
-    }
-
-    pub fn has_session(&self, peer: PeerId) -> bool {
-        self.peers.contains_key(&peer)
-    }
-
-    pub fn has_session_since(&self, peer: PeerId, time: Time) -> bool {
-        let in_use = self.peers.get(&peer).and_then(|sessions| sessions.last());
-        in_use.is_some_and(|id| self.sessions[id].is_open() && self.sessions[id].began <= time)
-    }
-
-    pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
-        self.peers.get(&peer)?.iter().map(|id| &self.sessions[id]).rfind(|it| it.is_open()).map(|it| it.quic.rtt())
-    }
-
-    /// How many peers are behind a path that drops long datagrams.
-    pub fn narrow_paths(&self) -> usize {
-        self.peers.values().filter(|all| all.iter().any(|id| self.sessions[id].mtu.is_surely_narrow())).count()
-    }
-
-    pub fn has_backlog_for(&self, peer: PeerId, class: Class) -> bool {
-        self.peers.get(&peer).is_some_and(|sessions| sessions.iter().any(|id| self.sessions[id].has_backlog(class)))
     }
 
     /// Best effort. Nothing leaves before the next [`flush`](Self::flush), so that packets to one peer share datagrams.
@@ -311,30 +294,6 @@ impl Transport {
         self.peers.get_mut(&peer).into_iter().for_each(|all| all.sort_by_key(|id| self.sessions[id].addr == addr));
     }
 
-    /// Whether we have yet to get round to dialling this peer.
-    pub fn is_undialled(&self, peer: PeerId) -> bool {
-        self.peers.get(&peer).is_some_and(|sessions| sessions.iter().all(|id| self.sessions[id].is_unsent()))
-    }
-
-    /// Whether this peer has yet to answer our call, and a forwarder has just said that it is there.
-    pub fn is_introduced(&self, now: Time, peer: PeerId) -> bool {
-        self.introduced.get(&peer).is_some_and(|&at| now - at < HANDSHAKE_TIMEOUT)
-    }
-
-    fn is_dialling(&self, peer: PeerId) -> bool {
-        self.peers.get(&peer).and_then(|sessions| sessions.last()).is_some_and(|id| !self.sessions[id].is_open())
-    }
-
-    /// When we last passed on a datagram from this peer.
-    pub fn last_forwarded(&self, peer: PeerId) -> Option<Time> {
-        self.peers.get(&peer)?.iter().filter_map(|id| self.sessions[id].forwarded).max()
-    }
-
-    /// Whether we may ourselves have opened our router to this peer, so that its getting in proves nothing.
-    pub fn has_hole_for(&self, now: Time, peer: PeerId) -> bool {
-        self.holes.get(&peer).is_some_and(|&began| now - began < HOLE)
-    }
-
     pub fn next_wake(&self) -> Time {
         let timer = self.timers.first().map_or(Time::NEVER, |&(at, _)| at).min(self.exchanges.next_wake());
         let copy = self.copies.front().map_or(Time::NEVER, |&(at, ..)| at);
@@ -373,6 +332,8 @@ impl Transport {
             let idle = self.sessions.values().filter(|it| now - it.heard >= IDLE + SWEEP || is_spent(it));
             idle.map(|session| session.id).collect::<Vec<_>>().into_iter().for_each(|id| _ = self.forget(id));
             self.accounts.forget_the_paid(now);
+            self.end_lapsed_loans();
+            self.doors.sweep(now);
             self.introduced.retain(|_, at| now - *at < HANDSHAKE_TIMEOUT);
             self.holes.retain(|_, began| now - *began < HOLE);
             self.exchanges.forget_the_idle(now);
@@ -427,6 +388,8 @@ impl Transport {
                 Item::Busy => self.dialling.struggle(now),
                 Item::Passed { addr, token, datagram } => self.receive_passed(now, from.id, (addr, token), &datagram),
                 Item::Return { addr, token, datagram } => self.pass_back(now, from.id, (addr, token), &datagram),
+                Item::Introduce(to) => self.on_introduce(now, from, &to),
+                item @ Item::Onward { .. } => self.on_onward(now, from, item),
                 item => self.forward(now, from, item),
             }
         }
@@ -476,6 +439,8 @@ impl Transport {
                 | Item::Busy
                 | Item::Passed { .. }
                 | Item::Return { .. }
+                | Item::Introduce(_)
+                | Item::Onward { .. }
                 | Item::Challenge(_)
                 | Item::Response(_) => {
                     others.push(item);
@@ -498,7 +463,18 @@ impl Transport {
         let sessions = self.peers.get_mut(&peer).filter(|_| peer < self.me && !packets.is_empty());
         sessions.into_iter().for_each(|sessions| sessions.sort_by_key(|&other| other == id));
         let (from, echo) = (Contact::new(peer, source.addr), datagram.header.echo(now).filter(|_| is_on_path));
-        Ok((Some(Arrival { from, path: source.path, is_first: !was_open, is_validated, echo, packets }), others))
+        Ok((
+            Some(Arrival {
+                from,
+                path: source.path,
+                is_first: !was_open,
+                is_validated,
+                echo,
+                lent_key: self.loans.key_of(id),
+                packets,
+            }),
+            others,
+        ))
     }
 
     /// Returns whether QUIC took the packet for the peer's.
@@ -559,6 +535,7 @@ impl Transport {
             session.payer = payer;
         }
         self.transfer_charge(id);
+        self.take_loan(now, id)?;
         self.usage.handshakes += 1;
         self.introduced.remove(&peer);
         self.trace.note(|| Traced::Opened(peer));

@@ -13,6 +13,7 @@ mod copies;
 mod discovery;
 mod disks;
 mod divergence;
+mod doors;
 mod exports;
 mod followers;
 mod forwarding;

@@ -99,6 +99,8 @@ pub(crate) enum Message {
     Overview(OverviewTalk),
     Vetting(CellId, VettingTalk),
     Bundle(Bundle),
+    /// Those that the sender knows. If it is one, that comes first.
+    Doors(Vec<wire::Door>),
 }
 
 /// What a sender must have shown for its message to count.
@@ -132,7 +134,7 @@ impl Message {
             Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
             Self::Group(..) | Self::Append(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
-            Self::Overview(_) => Needs::Admission,
+            Self::Overview(_) | Self::Doors(_) => Needs::Admission,
             Self::Signing(..) | Self::Vetting(..) => Needs::Seat,
             // Each message in it has needs of its own.
             Self::Bundle(_) => Needs::Nothing,
@@ -249,6 +251,7 @@ impl Message {
             Self::Poll(..)
             | Self::Friends { .. }
             | Self::HostName(_)
+            | Self::Doors(_)
             | Self::Providers(_)
             | Self::Admission(_)
             | Self::Overview(_)

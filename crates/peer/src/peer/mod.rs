@@ -6,6 +6,7 @@ mod bundles;
 mod chores;
 mod clients;
 mod dispatch;
+mod doors;
 mod filing;
 #[cfg(test)]
 mod gate_tests;
@@ -29,6 +30,7 @@ mod succession;
 #[cfg(test)]
 pub(crate) mod tests;
 pub(crate) mod trace;
+pub(crate) mod visitor;
 mod waiting;
 
 use std::net::SocketAddr;
@@ -47,6 +49,7 @@ pub(crate) use self::invites::Spared;
 use crate::admission::{Applicant, BanSync, Gate, Gossip};
 use crate::discovery::{self, DhtUse, HostNames};
 use crate::disk::Waiter;
+use crate::doors::Doors;
 use crate::env::Env;
 use crate::friends::Friends;
 use crate::host::Host;
@@ -76,6 +79,8 @@ pub struct Peer {
     friends: Friends,
     status_askers: Vec<waiting::StatusAsker>,
     host_names: HostNames,
+    doors: Doors,
+    visitor: Option<Box<visitor::Visitor>>,
     announcer: Option<Box<Announcer>>,
     successors: Heard,
     allowances: Allowances,
@@ -105,7 +110,7 @@ pub struct Peer {
     /// As the disk has it.
     was_hidden: bool,
     /// See [`Self::only_visit`].
-    is_visitor: bool,
+    only_collects: bool,
     course: Course,
     unsynced: Vec<(Time, Batch)>,
 }
@@ -199,6 +204,7 @@ impl Peer {
                 self.player.on_client(client);
                 self.greet(client);
             }
+            Input::Request(client, request) if self.visitor.is_some() => self.on_visitors_request(client, request),
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => {
                 self.player.forget(now, client);
