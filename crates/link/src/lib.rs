@@ -3,12 +3,13 @@
 //! The core hands [`Links`] messages of any size for any peer, and it answers four questions so that nothing above has to:
 //!
 //! - **Who is it?** The `transport` opens an authenticated QUIC session to each peer that is spoken to.
+//!   A stranger's short messages can do without one (`sessionless`).
 //! - **Who is alive?** Peers that the core [holds](Links::hold) are *partners*. A partner is pinged now and then
 //!   (`liveness`), and one that misses a ping gets an `inquiry`, which ends in [`Health::Up`] or [`Health::Down`]. The
 //!   first to notice raises an [alarm](Links::alarm), and the others check for themselves.
 //! - **Which way?** Where a pair cannot talk, a third peer forwards their datagrams unread (`paths`, `forwarders`), so a peer that only
 //!   we cannot reach is not down. A peer behind a home router finds that out (`reach`), and is called through a rendezvous peer
-//!   while a hole is punched.
+//!   while a hole is punched. One without UDP sends everything through a door (`carrier`).
 //! - **When?** Every byte passes one scheduler, which keeps the home router's queue short and does the waiting here, by
 //!   [`Class`]. Its pace comes from `probing` for the capacity and from watching the `uplink` for a queue. What they find
 //!   is told to others as [`Vitals`], by which duties are given out. So is the [`Location`] that round trips show (`locating`).
@@ -21,7 +22,9 @@
 
 mod api;
 mod bucket;
+mod carrier;
 mod downlink;
+mod expected;
 mod families;
 mod forwarders;
 mod frame;
@@ -35,6 +38,7 @@ mod messages;
 mod paths;
 mod probing;
 mod reach;
+mod sessionless;
 mod silence;
 mod table;
 mod timing;
@@ -42,6 +46,7 @@ mod trace;
 mod transport;
 mod twins;
 mod uplink;
+mod visitors;
 mod vitals;
 
 use std::collections::VecDeque;
@@ -49,14 +54,17 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Stay, Usage, Vitals, is_ping};
+pub use carrier::DoorCall;
 pub use location::Location;
 pub use messages::Care;
+pub use sessionless::Brief;
 pub use trace::Traced;
-pub use transport::{MAX_DATAGRAM, WorldFilter, connection, hostile};
+pub use transport::{Asked, MAX_DATAGRAM, WorldFilter, connection, hostile};
 use wire::{Contact, Identity, PeerId, Rng, RulesId, Time, World};
 
 use crate::bucket::Bucket;
 use crate::downlink::Downlink;
+use crate::expected::Expected;
 use crate::frame::Boot;
 use crate::link::Link;
 use crate::liveness::Liveness;
@@ -88,6 +96,10 @@ pub struct Links {
     line: Line,
     locating: Locating,
     seeking: Bucket,
+    expected: Expected,
+    carrier: carrier::Carrier,
+    /// It runs at a door, under a borrowed key.
+    is_visitor: bool,
     outputs: VecDeque<Output>,
     filter: Option<Filter>,
 }
@@ -110,6 +122,9 @@ impl Links {
             line: Line::default(),
             locating: Locating::default(),
             seeking: Bucket::default(),
+            expected: Expected::default(),
+            carrier: carrier::Carrier::new(),
+            is_visitor: identity.lender().is_some(),
             outputs: VecDeque::new(),
             filter: None,
         }
@@ -139,6 +154,8 @@ impl Links {
     pub fn tick(&mut self, now: Time) {
         self.notice_lateness(now);
         self.transport.tick(now);
+        self.take_news_of_exchanges(now);
+        self.tend_the_expected(now);
         while let Some(slot) = self.table.due(now) {
             self.attend(now, slot);
         }
@@ -146,13 +163,24 @@ impl Links {
             self.tend_trial(now);
         }
         if self.probing.wake <= now {
-            self.tend_probing(now);
+            match self.has_own_line() {
+                true => self.tend_probing(now),
+                false => self.probing.wake = Time::NEVER,
+            }
+        }
+        if self.carrier.wake <= now {
+            self.tend_carrier(now);
         }
     }
 
     pub fn next_wake(&self) -> Time {
-        let news = if self.outputs.is_empty() { Time::NEVER } else { Time(0) };
-        self.table.next_wake().min(self.transport.next_wake()).min(self.outside.wake).min(self.probing.wake).min(news)
+        let soonest = if self.outputs.is_empty() { self.expected.next_wake().min(self.carrier.wake) } else { Time(0) };
+        self.table
+            .next_wake()
+            .min(self.transport.next_wake())
+            .min(self.outside.wake)
+            .min(self.probing.wake)
+            .min(soonest)
     }
 
     pub fn poll(&mut self) -> Option<Output> {
@@ -167,8 +195,12 @@ impl Links {
     /// The datagrams that may leave now. Until this is called, messages to one peer gather to share them.
     pub fn flush(&mut self, now: Time) -> impl Iterator<Item = (SocketAddr, Vec<u8>)> {
         self.transport.evict_hoarders();
+        if !self.transport.exchanges.is_empty() {
+            self.update_exchanges();
+        }
         self.transport.flush(now);
         self.watch_uplink(now);
+        self.load(now);
         self.transport.outgoing.drain(..)
     }
 
@@ -217,9 +249,9 @@ impl Links {
         link.timing.mean().max(link.timing.floor().map(|floor| floor + Duration::from_millis(queues_ms)))
     }
 
-    /// The same, or else what the session has measured, which a peer that has only just answered has already.
+    /// The same, or else what a session or an exchange has measured, which a peer that has only just answered has already.
     pub fn rough_rtt(&self, peer: PeerId) -> Option<Duration> {
-        self.rtt(peer).or_else(|| self.transport.rtt(peer))
+        self.rtt(peer).or_else(|| self.transport.rtt(peer)).or_else(|| self.transport.exchanges.round_trip(peer))
     }
 
     /// How much longer than usual its answers may take, because it or this peer is short of processor time.
@@ -278,7 +310,7 @@ impl Links {
     }
 
     pub fn vitals(&self, peer: PeerId) -> Option<Vitals> {
-        self.table.get(peer)?.checked_vitals()
+        self.table.get(peer).and_then(Link::checked_vitals).or_else(|| self.transport.exchanges.vitals(peer))
     }
 
     pub fn partners(&self) -> impl Iterator<Item = Contact> {

@@ -23,6 +23,9 @@ pub struct Status {
     pub go_between: Option<PeerId>,
     /// The address that the router forwards to this peer because it asked.
     pub mapped: Option<SocketAddr>,
+    /// The address of the door that carries all its traffic, since no UDP gets through.
+    #[serde(default)]
+    pub through_door: Option<String>,
     /// Whether BitTorrent's DHT answered when it was last asked. It is not asked if it is off, or if other peers do that.
     pub dht_answers: Option<bool>,
     /// It answered, but stored no record of where this peer is.
@@ -81,6 +84,9 @@ pub struct Status {
     /// The avatar is in play, or this peer has seen it set out on the crossing that it is on.
     #[serde(default)]
     pub knows_homestead: bool,
+    /// In a successor that this peer has founded: the cells that only it and its backup have yet.
+    #[serde(default)]
+    pub on_backup: u32,
     /// What the other members of a small world run. In a large one, only those who cannot talk to this peer.
     #[serde(default)]
     pub friends: Vec<FriendsRelease>,
