@@ -7,6 +7,7 @@
 | Bandwidth probes were nine tenths of the bytes. | With no player and no write for 30 s, one is sent an hour, or for a reason. |
 | The log was read every 5 s, and all copies every 10 s. | Only if the log has changed. Else the log is read every ten minutes, and the copies less often the more there are. |
 | The tour visited a tenth of all replicas each second, and each probed its coordinator every three minutes. | After a tour that finds nothing amiss, four a second, and as many probes as 16 cells would send. |
+| In a world too small to fill a group, each cell looked for a recruit every 8 s. | An idle peer that knows no outsider sets no timer for that. |
 
 On real peers, one wrote nothing in a minute, and each of three used 0.6 GB a month, both ways together. The stories are in `idle`.
 

@@ -13,3 +13,4 @@ A line came back at 250 kbit/s behind 4 s of queue. A lost probe cut the estimat
 But it waited for silence, and one partner's session had outlived the queue. So the peer stayed cut off from the other 23, for the 30 s of the story at least.
 
 Silence now ends only when a session opens, or an exchange is quick enough for one to. `estimate::a_peer_whose_line_comes_back_slower_does_not_keep_it_full_with_handshakes` then passed on 24 seeds of 24.
+Meanwhile another change had made it end only with a new session once most partners are in doubt. Both rules are in the code, and the seeds were not run with that one alone.

@@ -154,6 +154,10 @@ impl Links {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.probing.is_idle
+    }
+
     fn can_skip_a_probe(&self, now: Time) -> bool {
         self.probing.is_idle
             && self.probing.aim_kbit.is_none()

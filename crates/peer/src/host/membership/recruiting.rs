@@ -449,6 +449,10 @@ impl Recruiter {
                     self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
                     return Time::NEVER;
                 }
+                // A newcomer hurries the search, and so does the tour. A timer for each cell would keep the peer from resting.
+                if net.links.is_idle() {
+                    return Time::NEVER;
+                }
             }
             Search::Polling { willing, .. } => {
                 let mut willing = std::mem::take(willing);
