@@ -46,7 +46,10 @@ In the simulator, 150 peers on the default lines, with cells of 500 KB and a bac
 | 300 MB | 0.82 | 138 |
 | 600 MB, killed for a second after 35 s | 0.77. The next backup fetched 0.08%, in 6 s. | 133 |
 
-Headers take about 6% of the line, and the first two seconds go in finding the root and opening the window.
+`backup-day.toml` at 400 peers and 40 Mbit/s met all its lines on one seed: `line_share` 0.76, `copied_share` 0.003, `seen_ms.p99` 113. It has not been run at 1,000.
+In the swarm, 112 small worlds and 30 others with backups among their faults broke no promise.
+
+The first two seconds of a run go in finding the root and opening the window.
 
 ## Wrong guesses
 

@@ -1093,6 +1093,7 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
 | --- | --- |
 | `tests::no_cell_is_emptied_for_want_of_a_vector_clock` | 100 seeds again, and each must set the scene. The original scene, without the earlier copy, is judged again at every seed in `nor_without_the_earlier_copy_while_the_log_has_the_arrival`, which allows no emptied cell where the old test allowed some. Where a checkpoint hides the arrival it is still K7. |
 | `false_reports::takes_a_copy` | It also asks for the hosts' digests, as a round of copying now does. |
+| `cuts::assert_whole` | Stricter: it judges the successor that is made a cell at a time too. The backups in those stories ask as many questions at once as the command does, not 16. |
 ## One controller
 
 No second reader yet.
@@ -1115,4 +1116,3 @@ No second reader yet.
 | `stalls::cells_that_only_await_their_turn_are_said_to` | 800 cells, in place of 200. Its assertion is the same. | With [bundles](upkeep.md), no cell of 200 still waited when it looked. |
 | `many_cells::after_all_have_rebooted_…`, `so_it_does_…` and `the_death_of_…` | Shorter limits, and a cell that is asked for must commit in 3 s. | Stricter only. |
 | The two expected failures of 483 and 484 in `many_cells` | Now ordinary tests. | They pass unchanged. |
-| `cuts::assert_whole` | Stricter: it judges the successor that is made a cell at a time too. The backups in those stories ask as many questions at once as the command does, not 16. |

@@ -223,8 +223,10 @@ impl Collector {
         } else {
             let Round { missed, collection: Collection { copies, .. }, .. } = &mut self.round;
             // A cell that is lost for good then costs only what could travel from it, and not everybody's play since the last backup.
-            let copied = BTreeSet::from_iter(copies.iter().map(|it| it.cell));
-            copies.extend(missed.keys().filter(|it| !copied.contains(it)).flat_map(|&it| shelf.earlier_copies(it)));
+            for &cell in missed.keys() {
+                let best = copies.iter().filter(|it| it.cell == cell).map(Snapshot::tip).max();
+                copies.extend(shelf.earlier_copies(cell).into_iter().filter(|it| Some(it.tip()) > best));
+            }
             let copies = Survey::of(self.game, self.world, &self.round.collection.copies)?;
             let mut named = self.round.census.named(&self.world);
             named.extend(copies.missing().into_iter().chain(self.at_hand.iter().map(|it| it.cell)));

@@ -23,7 +23,7 @@ const MAX_FILE: u64 = 1 << 30;
 pub struct Backup {
     /// A small world's is one file. A large world's is a folder of dated backups, as is any that exists or ends in a slash
     path: PathBuf,
-    /// How many whole backups that folder keeps. They share what has not changed [default: 1]
+    /// How many whole backups that folder keeps. They share what has not changed [default: as many as it has, or 1]
     #[arg(long, value_name = "COUNT")]
     keep: Option<NonZeroUsize>,
     // Gains a backup that can be sent as it is; there is nothing to measure. Off, since a file is held in memory but for
@@ -45,7 +45,8 @@ impl Backup {
             let advice =
                 "a folder of backups is made through a running peer. Start it, or name a file, for what it last saw";
             let (client, mut meter) = (Client::in_folder(dir).await.context(advice)?, Meter::start());
-            let keep = self.keep.unwrap_or(NonZeroUsize::MIN);
+            let kept = Archive::list(&self.path).iter().filter(|it| Archive::is_whole(it)).count();
+            let keep = self.keep.or(NonZeroUsize::new(kept)).unwrap_or(NonZeroUsize::MIN);
             archive::renew(game, &client, dir, &self.path, keep, move |it| meter.show(it)).await?
         } else {
             return save::save(game, dir, &self.path).await;

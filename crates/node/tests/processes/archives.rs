@@ -71,7 +71,7 @@ async fn dated_backups_fetch_only_what_has_changed_and_keep_only_what_they_name(
     let logbook: u64 = pages.iter().map(|it| u64::from(it.len)).sum();
     assert!(fetched[0] > logbook && fetched[1] < logbook / 4, "{fetched:?}");
     assert!(Archive::list(&dir).len() == 2 && first_mural.exists());
-    back_up(&world, &["--keep", "2"]).await;
+    back_up(&world, &[]).await;
     assert!(Archive::list(&dir).len() == 2 && !first_mural.exists());
     assert!(pages.iter().all(|&page| chunk_in(&dir, page).exists()));
 }
@@ -205,4 +205,26 @@ async fn a_successors_cells_are_born_from_its_backup_when_needed_and_outlive_tha
     for page in logbook {
         eventually("a page", async || new.client(2).read(ABROAD, page.hash).await.ok()).await;
     }
+}
+
+#[tokio::test]
+async fn a_damaged_chunk_comes_from_the_old_folder_if_there_is_one_and_is_otherwise_reported_as_lost() {
+    let (mut old, _, logbook) = played(1).await;
+    let (dir, name) = archive_of(&old);
+    back_up(&old, &[]).await;
+    flip_a_byte(&chunk_in(&dir, logbook[0]), 9);
+    old.kill(&[0]).await;
+
+    let mut new = World::empty();
+    move_key(&old, 0, &new, 0).await;
+    new.add(&["new", "--backup-only", "--from", &name]).await;
+    assert_eq!(pages(new.client(0), ABROAD).await, logbook);
+    eventually("the sound page", async || new.client(0).read(ABROAD, logbook[1].hash).await.ok()).await;
+    let is_reported = async || new.client(0).status().await.ok()?.alarms.into_iter().find(|it| it.cell == ABROAD);
+    eventually("an alarm", is_reported).await;
+
+    old.start(0, &["refound", "--backup-only", "--even-if-running", "--from", &name]);
+    old.reconnect_in_successor(0).await;
+    assert_eq!(pages(old.client(0), ABROAD).await, logbook);
+    eventually("the damaged page", async || old.client(0).read(ABROAD, logbook[0].hash).await.ok()).await;
 }

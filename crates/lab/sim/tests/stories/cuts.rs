@@ -376,3 +376,23 @@ fn a_cell_that_is_lost_for_good_comes_from_the_last_backup_and_costs_no_later_pl
     let view: rules::View = decode(&restored(cell).view).unwrap();
     assert!(view.chat.iter().any(|line| line.text == "before"));
 }
+
+#[test]
+fn a_frozen_cell_whose_last_voters_lag_does_not_go_back_behind_the_last_backup() {
+    let mut sim = quiet_world("peers.online = 60");
+    let journey = sim.journey();
+    let (player, cell) = (journey.traveller, journey.from);
+    let (voters, lost) = (sim.voters(cell), sim.majority_of(cell, &[player]));
+    let (asker, mut laggards) = (sim.all_but(&[&voters[..], &[player]].concat())[0], voters.clone());
+    laggards.retain(|it| !lost.contains(it) && *it != player);
+    laggards.iter().for_each(|&it| sim.pause(it));
+    sim.saves(player, Action::Gather { node: None });
+    let first = Backup::begin(&mut sim, asker, &[]).end(&mut sim, 120, 1);
+    let all = [&voters[..], &[player]].concat();
+    all.iter().for_each(|&it| sim.crash(it, DiskFate::Kept));
+    laggards.iter().for_each(|&it| sim.restart(it));
+    sim.run_for(secs(5));
+    let second = Backup::begin(&mut sim, asker, &first.snapshots()).end(&mut sim, 180, 1);
+    let [before, after] = [first, second].map(|it| it.collection.tips()[&cell]);
+    assert!(after >= before, "{after:?} is before {before:?}");
+}
