@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use wire::{Blob, Bytes, Contact, Lane, Packet, PeerId, Reach, Time};
 
+use crate::expected::Withheld;
 use crate::frame::{self, Frame, MAX_WRAPPING, Trial};
 use crate::inquiry::Cause;
 use crate::link::Link;
@@ -41,6 +42,9 @@ impl Links {
 
     /// The same. A message that is too long for one datagram is simply reliable.
     pub fn send_with(&mut self, now: Time, to: &Contact, class: Class, care: Care, head: Bytes, body: Blob) {
+        if let Some(expected) = self.expected.room_for(to.id) {
+            return expected.push(Withheld { to: *to, class, care, head, body });
+        }
         let len = head.len() + body.len();
         let Some(slot) = self.link_to(now, to).filter(|_| len <= MAX_MESSAGE) else {
             return self.transport.usage.dropped += 1;
@@ -94,12 +98,18 @@ impl Links {
 
     /// The same. If it is a call for which there is no room, no partner gives way to it, and nobody who `belongs`.
     pub fn receive_among(&mut self, now: Time, from: SocketAddr, datagram: &[u8], belongs: impl Fn(PeerId) -> bool) {
-        self.transport.receive(now, from, datagram);
+        self.transport.fills_its_router = self.fills_its_router(now);
+        let Some(sender) = self.unload(now, from, datagram) else { return };
+        self.transport.receive(now, sender, datagram);
+        if !self.transport.arrivals.is_empty() {
+            self.carrier.hear(now, from);
+        }
         self.transport.make_room(now, |peer| belongs(peer) || self.table.get(peer).is_some_and(Link::is_known));
         self.transport.evict_hoarders();
         while let Some(arrival) = self.transport.arrivals.pop_front() {
             self.arrive(now, arrival);
         }
+        self.take_news_of_exchanges(now);
         for peer in std::mem::take(&mut self.transport.reset_by) {
             self.outputs.push_back(Output::Reset(peer));
         }
@@ -119,11 +129,11 @@ impl Links {
     pub fn inject(&mut self, now: Time, from: Contact, packet: Packet) {
         let is_first = self.table.get(from.id).is_none_or(|link| link.is_lost());
         let (path, packets) = (Path::Direct(from.addr), vec![packet]);
-        self.arrive(now, Arrival { from, path, is_first, is_validated: true, echo: None, packets });
+        self.arrive(now, Arrival { from, path, is_first, is_validated: true, echo: None, lent_key: None, packets });
     }
 
-    fn arrive(&mut self, now: Time, Arrival { from, path, is_first, is_validated, echo, packets }: Arrival) {
-        if self.uplink.hear(now) {
+    fn arrive(&mut self, now: Time, Arrival { from, path, is_first, is_validated, echo, lent_key, packets }: Arrival) {
+        if self.uplink.hear(now, is_first) {
             self.probe_soon(now);
             self.review_uplink(now);
         }
@@ -134,6 +144,9 @@ impl Links {
         let Some(slot) = self.link_within(MAX_CALLERS, now, &from) else { return };
         let link = &mut self.table[slot];
         link.is_caller |= is_stranger;
+        if link.lent_key.as_deref() != lent_key.as_ref() {
+            link.lent_key = lent_key.map(Box::new);
+        }
         if let Some(leaver) = link.twins.leaver(now).filter(|&leaver| leaver != from.addr) {
             link.twins.ungreeted = is_first.then(|| Box::new(path)).or(link.twins.ungreeted.take());
             return self.transport.prefer(from.id, leaver);
@@ -203,7 +216,8 @@ impl Links {
                 Frame::Trial(trial) if matches!(path, Path::Direct(_)) => self.take_trial(now, slot, trial),
                 Frame::Trial(_) => {}
                 Frame::Addresses(addr, alt) => self.take_addresses(slot, addr, alt),
-                Frame::Meet(forwarder) => _ = self.transport.dial_for(now, from.id, &forwarder.contact()),
+                Frame::Loan(loan) => self.transport.renew_loan(from.id, loan),
+                Frame::Meet(forwarder) => _ = self.transport.dial_for(now, from.id, &forwarder.contact(), false),
             }
         }
     }
@@ -230,5 +244,6 @@ impl Links {
         if self.outside.alt.is_some() {
             self.tell_our_addresses(now, slot);
         }
+        self.stop_expecting(now, self.table[slot].id());
     }
 }

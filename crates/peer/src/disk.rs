@@ -59,6 +59,7 @@ pub(crate) enum Record {
     Handovers,
     /// The cells that have yet to be born from the backup that this peer keeps.
     Dormant,
+    Doors,
 }
 
 impl Record {

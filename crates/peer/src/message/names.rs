@@ -36,6 +36,7 @@ pub(crate) fn kinds(message: &Message) -> Vec<String> {
         Message::Copies(it) => vec![of(it)],
         Message::Successor(it) => vec![of(it)],
         Message::Friends { .. } | Message::HostName(_) | Message::Providers(_) | Message::Bundle(_) => Vec::new(),
+        Message::Doors(_) => Vec::new(),
     };
     [vec![of(message)], inner].concat()
 }

@@ -332,7 +332,7 @@ impl Peer {
                 export(to, Export::Notice(TransferNotice::Delivered(Departure { number, epoch }, player)))
             }
             Lie::Reserved { to, player, id } => {
-                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX })
+                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX, is_crowded: false })
             }
             Lie::Moved(player) => {
                 export(tree::home_of(&world, player), Export::Notice(TransferNotice::Moved(player, far(cell))))
@@ -341,7 +341,7 @@ impl Peer {
                 Message::Answer(cell, Answer::Outcome(key, Outcome::Saved { cell, version: Version(1) }))
             }
             Lie::Overloaded(key) => Message::Answer(cell, Answer::Overloaded(key)),
-            Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
+            Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login::new(u32::MAX, [0; 8]))),
             Lie::Forked => Message::Answer(cell, Answer::Forked),
             Lie::TooOld(member) => {
                 let (ancestry, (proof, lacked)) = (crate::message::Ancestry::TooOldToTell, Default::default());
@@ -537,7 +537,7 @@ impl Peer {
                 )
             }
             Demand::SessionRequest(asked) => {
-                let login = Login { number: 1 << 10, nonce: [0; 8] };
+                let login = Login::new(1 << 10, [0; 8]);
                 Message::Request(
                     cell,
                     CellRequest::Enter(Box::new(Entrance {

@@ -185,14 +185,16 @@ impl TryFrom<WhoTable> for Who {
             "followers" => Pool::Followers,
             "oldest" => Pool::Oldest,
             "backup" => Pool::Backup,
+            "doors" => Pool::Doors,
+            "visitors" => Pool::Visitors,
             other => match other.split_once(':') {
                 Some(("region", name)) => Pool::Region(name.into()),
                 Some(("continent", name)) => Pool::Continent(name.into()),
                 Some(("line", name)) => Pool::Line(name.into()),
                 _ => {
                     return Err(format!(
-                        "unknown `of` \"{other}\", expected peers, coordinators, hosts, followers, oldest, backup, region:NAME, \
-                         continent:NAME or line:NAME"
+                        "unknown `of` \"{other}\", expected peers, coordinators, hosts, followers, oldest, backup, doors, \
+                         visitors, region:NAME, continent:NAME or line:NAME"
                     ));
                 }
             },
@@ -227,6 +229,8 @@ impl From<&Who> for WhoTable {
             Pool::Followers => "followers".into(),
             Pool::Oldest => "oldest".into(),
             Pool::Backup => "backup".into(),
+            Pool::Doors => "doors".into(),
+            Pool::Visitors => "visitors".into(),
             Pool::Region(name) => format!("region:{name}"),
             Pool::Continent(name) => format!("continent:{name}"),
             Pool::Line(name) => format!("line:{name}"),

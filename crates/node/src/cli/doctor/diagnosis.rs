@@ -305,6 +305,7 @@ mod tests {
             admission: protocol::Admission::Admitted,
             lineage: Vec::new(),
             mapped: None,
+            through_door: None,
             dht_answers: None,
             dht_refuses: false,
             detours: 0,
