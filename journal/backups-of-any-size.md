@@ -47,6 +47,8 @@ In the simulator, 150 peers on the default lines, with cells of 500 KB and a bac
 | 600 MB, killed for a second after 35 s | 0.77. The next backup fetched 0.08%, in 6 s. | 133 |
 
 `backup-day.toml` at 400 peers and 40 Mbit/s met all its lines on one seed: `line_share` 0.76, `copied_share` 0.003, `seen_ms.p99` 113. It has not been run at 1,000.
+Live, with 40 peers, 203 MB, 40 Mbit/s and one kill, both backups were whole and the judge found nothing, but **`line_share` was 0.53**. The machine's load was 100, and `seen_ms.p99` 1,644.
+In so small a world the backup's peer also copies a fifth of the cells over that line, to host them. Which of the two costs more was not found out.
 In the swarm, 112 small worlds and 30 others with backups among their faults broke no promise.
 
 The first two seconds of a run go in finding the root and opening the window.
