@@ -1100,6 +1100,7 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
 | --- | --- |
 | `tests::no_cell_is_emptied_for_want_of_a_vector_clock` | 100 seeds again, and each must set the scene. The original scene, without the earlier copy, is judged again at every seed in `nor_without_the_earlier_copy_while_the_log_has_the_arrival`, which allows no emptied cell where the old test allowed some. Where a checkpoint hides the arrival it is still K7. |
 | `false_reports::takes_a_copy` | It also asks for the hosts' digests, as a round of copying now does. |
+| `cuts::assert_whole` | Stricter: it judges the successor that is made a cell at a time too. The backups in those stories ask as many questions at once as the command does, not 16. |
 ## One controller
 
 No second reader yet.
