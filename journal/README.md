@@ -29,6 +29,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The checker: strict with evidence, silent without](checker.md)
 - [Congestion beyond our own line: loss must make a peer send less](congestion.md)
 - [What trouble makes a peer send](storms.md)
+- [Repairs in a storm, at night and in a launch](repairs-at-night.md)
 - [A crowd among strangers](crowd-among-strangers.md)
 - [When a crowd loses its coordinator](crowd-failover.md)
 - [A rush on weak hosts](rush.md)
@@ -81,6 +82,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Pacing: copying cells without stalling the game](pacing.md)
 - [What a peer costs, and why starving it made it cost more](peer-cost.md)
 - [What a wake costs, and waking less often](wake-ups.md)
+- [Removing whole kinds of work from a peer](a-fraction-of-the-cost.md)
 - [Placement: who hosts a cell](placement.md)
 - [A platform that does not know the game](platform-and-game.md)
 - [Power loss on real machines](power-loss.md)
@@ -660,6 +662,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 531: [531. A made-up key got a vote at once](bug-531-made-up-key-votes-at-once.md)
 - 532: [532. What a liar does among under five outlasts it](bug-532-liar-among-few.md)
 - 533: [533. A voter is still behind long after a burst](bug-533-voter-behind-after-a-burst.md)
+- 770: [Lookups miss a parent that the world has outgrown](bug-770-outgrown-parent.md)
 - 534: [534. Honest peers raise `forked` beside a lying follower](bug-534-forked-beside-a-lying-follower.md)
 - 535: [535: an avatar lacks an item after most peers crash](bug-535-item-missing-after-crashes.md)
 - 540: [540. A player was held up, and was not told](bug-540-held-up-and-not-told.md)
@@ -743,8 +746,10 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 621, 622: [621 and 622. Another's upload passes for a sag, and a late sail in a rush](bug-621-an-upload-passes-for-a-sag.md)
 - 623: [623. A crowd whose peers are short of processor time does not recover](bug-623-a-starved-crowd-stays-behind.md)
 - 563: [563. Anybody could read a letter](bug-563-sealed-letters.md)
+- 576, 577: [An idle peer wrote and sent all the time](bug-576-an-idle-peer-rests.md)
 - 630: [A won thaw never found the last holder of its log](bug-630-the-slowest-holder.md)
 - 631: [The voters' words overran thin lines](bug-631-words-on-thin-lines.md)
+- 750, 751: [Two stories of the links passed by luck](bug-750-two-lucky-stories.md)
 - K81: [K81. Under load an action stayed `unknown`](bug-k81-unknown-under-load.md)
 - K82: [K82. A first `status` gave no cause](bug-k82-first-status.md)
 - K83: [K83. A first sail was refused under load](bug-k83-first-sails.md)

@@ -120,7 +120,7 @@ enum Queue {
     Foreign,
 }
 
-/// The time since any session last brought something.
+/// The time since a session last opened, or an exchange was quick enough for one to.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Silence {
     /// It is short, or nothing suggests that we are its cause.

@@ -4,7 +4,6 @@
 mod admission;
 mod answer;
 mod append;
-mod appended;
 mod bans;
 mod brief;
 mod bundle;
@@ -36,7 +35,6 @@ pub(crate) use self::admission::{
 };
 pub(crate) use self::answer::{Answer, Greeting, SessionReply};
 pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
-pub(crate) use self::appended::Appended;
 pub(crate) use self::bans::{BanTalk, LeftPart};
 pub(crate) use self::bundle::{Bundle, Item};
 pub(crate) use self::chunk::ChunkTalk;
