@@ -25,13 +25,13 @@ const OPEN: [(&str, &str); 7] = [
     (
         "only from one whom we asked",
         "Chunk Lack, Chunk Busy, Feed Unsubscribe, Feed Batch, Feed Snapshot, Feed Attachment, Feed Draft, \
-        Successor Heard",
+        Feed Word Joint, Successor Heard",
     ),
     (
         "only from a member of the configuration",
         "Group, Append Share, Append Shared, Offer Retiring, Offer Room, Offer Clock, Feed Watchers, Feed Notify, Feed Receipt, \
-        Feed Word Events, Feed Word Passed, Feed Word AskEvents, Feed Word AskOutcome, Feed Word Outcome, \
-        Signing Sign, Signing Signed, Signing Dial, Vetting Endorse, Vetting Endorsed, Vetting Doubt, Vetting Opinion, Vetting Overdue, \
+        Feed Word Events, Feed Word Passed, Feed Word AskEvents, Feed Word AskOutcome, Feed Word Outcome, Feed Word Answers, \
+        Signing Sign, Signing Signed, Vetting Endorse, Vetting Endorsed, Vetting Doubt, Vetting Opinion, Vetting Overdue, \
         Vetting Unanswered, Vetting Recruit, Vetting Neglects",
     ),
     ("each message in it is screened", "Bundle"),
