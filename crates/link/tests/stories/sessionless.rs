@@ -116,6 +116,20 @@ fn across_a_cut_or_a_narrow_path_a_question_goes_on_a_session() {
     }
 }
 
+#[test]
+fn a_peer_whose_exchanges_all_fail_dials_at_once_for_a_while() {
+    let mut net = Net::strangers(10, 8);
+    net.nodes[ASKER].mtu = 600;
+    for asked in 1..9 {
+        say(&mut net, (ASKER, asked), (Care::Reliable, Brief::Question { answer_len: 1000 }), text(9));
+    }
+    let would_open = [1000, 31_000].map(|millis| {
+        net.run(ms(millis));
+        net.nodes[ASKER].links.prefers_briefly(net.now, &net.nodes[9].contact, 9, true)
+    });
+    assert_eq!(would_open, [false, true]);
+}
+
 /// All that the asked peer has received of a question and a statement.
 fn overheard(net: &mut Net) -> Vec<Vec<u8>> {
     net.tap = Some((ASKED, Vec::new()));

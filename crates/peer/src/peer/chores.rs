@@ -80,8 +80,10 @@ impl Peer {
         self.rounds += 1;
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE) {
             self.host_names.forget_who_was_told();
-            let Net { lineages, links, overlay, .. } = net;
-            lineages.sweep(|peer| links.heard(peer) || overlay.is_in_touch(peer));
+            let Net { lineages, links, overlay, now, .. } = net;
+            lineages.sweep(|peer| {
+                links.heard(peer) || links.met_briefly(*now, peer).is_some() || overlay.is_in_touch(peer)
+            });
         }
         if self.rounds.is_multiple_of(ROUNDS_A_WEIGHING)
             || net.now - net.booted < CHORES * ROUNDS_A_WEIGHING

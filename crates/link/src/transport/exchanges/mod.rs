@@ -47,6 +47,9 @@ const OPENING: Duration = Duration::from_micros(600);
 const OPENINGS_CREDIT: Duration = Duration::from_secs(1);
 /// More datagrams than one crossing takes of a voter.
 const LONG: u16 = 4;
+/// When so many that we have opened fail in a row, the fault is on our side: a narrow or blocked path, a key that is only lent, or
+/// congestion. Sessions cope with those, so for a while none is opened.
+const HOPELESS: (u8, Duration) = (8, Duration::from_secs(30));
 /// A rendezvous peer drops what would wait longer than its sender does.
 const LONGEST_WAIT: Duration = quic::INITIAL_RTT.saturating_mul(2);
 
@@ -69,6 +72,8 @@ pub struct Exchanges {
     current: Map<PeerId, SessionId>,
     timers: BTreeSet<(Time, SessionId)>,
     openings: Bucket,
+    failed_in_a_row: u8,
+    paused_until: Time,
     pub news: Vec<News>,
     pub own: Introduction,
     /// To a stranger.
@@ -117,6 +122,13 @@ impl Exchanges {
         asked.filter_map(|it| Some((it.vitals?.location, it.began, it.round_trip?)))
     }
 
+    fn count_failure(&mut self, now: Time) {
+        self.failed_in_a_row += 1;
+        if self.failed_in_a_row == HOPELESS.0 {
+            (self.failed_in_a_row, self.paused_until) = (0, now + HOPELESS.1);
+        }
+    }
+
     pub fn forget_the_idle(&mut self, now: Time) {
         self.all.retain(|_, it| now - it.heard < IDLE + SWEEP || it.timer != Time::NEVER);
         self.current.retain(|_, id| self.all.contains_key(id));
@@ -135,6 +147,7 @@ impl Transport {
             Some(it) => it.has_room_for(len) && session.is_none_or(|ours| !ours.is_open() || ours.heard < it.began),
             None => {
                 let has_room = len <= LONGEST_MESSAGE && self.exchanges.all.len() < MAX_EXCHANGES;
+                let may_open = may_open && now >= self.exchanges.paused_until;
                 may_open && has_room && session.is_none() && to.via.is_none_or(|via| via.id != self.me)
             }
         }
@@ -196,6 +209,9 @@ impl Transport {
         while let Some(&(_, id)) = self.exchanges.timers.first().filter(|(at, _)| *at <= now) {
             let exchange = self.exchanges.all.get_mut(&id).expect("an exchange is kept while it has a timer");
             let (peer, undelivered) = (exchange.peer, exchange.time_out());
+            if exchange.has_failed && !exchange.is_proven {
+                self.exchanges.count_failure(now);
+            }
             self.exchanges.news.extend(undelivered.into_iter().map(|errand| News::Undelivered(peer, errand)));
             self.settle_exchange(now, id);
         }
@@ -294,6 +310,9 @@ impl Transport {
         if exchange.is_proven && !was_proven && !exchange.is_opener {
             self.exchanges.current.insert(from.id, id);
             news.push(News::Proven(from));
+        }
+        if exchange.is_proven && !was_proven && exchange.is_opener {
+            (self.exchanges.failed_in_a_row, self.exchanges.paused_until) = (0, now);
         }
         for head in messages.into_iter().flatten() {
             news.push(if exchange.is_proven {
