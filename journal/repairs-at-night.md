@@ -46,8 +46,10 @@ So there is little waste, and only that share and the order can change. In one r
 | --- | --- | --- | --- | --- | --- |
 | Before | 1 | 50 | 2,266 | 71 | 382 |
 | 84%, disks that return, no lookup, and the roll call that was later put back | 0 | 13 | 1,143 | 60 | 297 |
+| And three chunks at once, with the roll call back and others' changes to the links | 0 | 17 | 1,138 | 72 | 447 |
 
-One cell more or less is luck, and the third column is the better guide. `own/small-hours` was not run.
+One cell more or less is luck. The better guide is the time spent within one failure: 1,336, 252 and 38 cell-seconds.
+**The last run missed `final_seen_ms.p99`:** 30 actions were refused with `no_majority`, against 13 and 10, and 14 of them over two minutes after the last departure. That was not traced. `own/small-hours` was not run.
 
 Not built:
 

@@ -154,7 +154,8 @@ mod tests {
     fn a_birth_takes_newcomers_near_the_key_before_old_peers_farther_out_and_those_before_peers_overseas() {
         let founders = |near: fn(u8) -> Site| {
             let sites = Vec::from_iter((0..16).map(near).chain((16..32).map(|n| Site { id: site(n).id, ..site(2) })));
-            let aim = Aim::at_rest(Focus::on([(site(ASIA as u8), 1)].into_iter()).unwrap(), 2000);
+            let asker = Site { id: PeerId([99; 32]), ..site(2) };
+            let aim = Aim::at_rest(Focus::on([(asker, 1)].into_iter()).unwrap(), 2000);
             let mut candidates = candidates(&sites);
             candidates.iter_mut().zip(&sites).for_each(|(candidate, site)| aim.weigh_founder(candidate, site));
             Spread::default().choose(candidates, MAJORITY).iter().filter(|it| it.id.0[0] >= 16).count()
