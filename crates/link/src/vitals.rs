@@ -74,6 +74,9 @@ impl Links {
         let inward = echo.round_trip.saturating_sub(link.timing.floor()? + excess + lateness);
         if let Some(queue) = self.downlink.take_sample(now, link.id(), inward) {
             self.uplink.foreign_delay.note(now, queue);
+            if millis(queue) / 2 > self.line.told.delay_ms {
+                self.review_uplink(now);
+            }
         }
         if self.probing.hides(echo.sent) {
             return None;
@@ -210,8 +213,7 @@ impl Links {
         let disk_ms = line.vitals.sync_ms.saturating_sub(HIDDEN_SYNC_MS);
         let parts = [line.round_trip_ms.unwrap_or(u16::MAX), handicap_ms(reach), disk_ms];
         let remoteness_ms = parts.into_iter().fold(0, u16::saturating_add);
-        let (condition, goodbye_rank) = (self.liveness.condition, self.liveness.goodbye_rank);
-        let vitals = Vitals { condition, goodbye_rank, reach, remoteness_ms, ..line.vitals };
+        let vitals = Vitals { condition: self.liveness.condition, reach, remoteness_ms, ..line.vitals };
         if self.has_own_line() { vitals } else { vitals.with_nothing_to_spare() }
     }
 
