@@ -24,6 +24,10 @@ A coordinator of 60 players who made 40 actions a second handled 3,800 a second,
 So a crowd's batches are sent once. The next batch shows a loss, and the child subscribes again from where it is. That takes about as long as QUIC's own repeat.
 A crowd therefore commits within 150 ms of any event. **Alone, that took the 3,800 to 2,480.**
 
+Live, with 195 players, the coordinator took 17.6 and 7.9% of a core, where the old program took 22.5 and 18.0%, run in turn on a machine with a load of 60. **That does not show a half.**
+The crowd's p99 was 368 and 1,076 ms, against 294 and 568. In the second pair the coordinator most likely took the busy machine for its own limit, and made fewer entries.
+So a limit now needs turns that are late for three quarters of the time, and one that is met only once is forgotten in four seconds. That was not run live again.
+
 ## Seeing the processor
 
 Nothing tells a peer its share of a core. It sets a timer after a burst, and takes what it handled while its turns came late for its limit (`net/processor.rs`).
@@ -59,12 +63,27 @@ the relays' backlog, and how slowly the queue of commands drains, which shows th
 - **A small crowd made 100 entries a second,** where the arithmetic assumed 40. Their headers took a third of a full cell's line.
 - **Not enough for long actions:** a mean wait that stands for four windows. Their queues come and go, so one such action that meets a long wait counts for two windows.
 
+## Small copies of the scenarios
+
+They have 330 to 400 peers and crowds of 250 to 300, and seed 7301. The first two have lines a third as fast. They were run before the last mends of the next section, and the full sizes were not run.
+
+| | before | after |
+| --- | --- | --- |
+| `own/overload`: saved a second, and the p99 of what is taken | 1,483, 391 ms | 1,638, 397 ms |
+| `frenzy`: the crowd's p50 and p99 | 212, 316 | 218, **370** |
+| `household-festival`: calm p99, failover, crossings' p99 | 265, 629, 1,700 | 239, 617, **2,576** |
+| `busy-machines`: the crowd's p50, and crossings refused | 9,760, 11.5% | 154, 0.14% |
+
+In that `busy-machines` the starved coordinator kept its crowd for eight seconds, and on an earlier build for five. It gave notice of a handover, and its next turn came after the notice had run out.
+It now gives none once a turn has waited 200 ms.
+
 ## The score
 
 `host/leadership/score.rs` has the one score and margin. The hold-down of `reigns.rs` replaces the term of a restless cell and the hold for a repair, and the two brakes for thin and strained lines are now cases of it.
 A rush's relief, the flight from an upload and the lagging disk are still rules of their own.
 
 - **530** was no matter of rationing. The coordinator was behind a router, and its forwarders gave it a quarter of their thin lines. That now counts in the score. A long action that is overdue also holds back those behind it, where they can still be refused.
+- **731:** a queue under 60 ms was no strain, so the hold-down did not apply, and yet it counted in the score. Seven players' cell changed hands ten times in a minute. Any queue of its own is now held.
 - **621:** the first lost probe no longer cuts the estimate if five others answered.
 - **622** had two causes at its later seeds. The relief was dropped as soon as it was admitted, and it is no longer recruited if its branch would get no vote.
   And **730:** a relief was recruited by the suspected uplink but handed to by the confirmed one, so one coordinator recruited five in turn and kept the cell for eight seconds.

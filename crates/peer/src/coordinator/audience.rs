@@ -351,7 +351,7 @@ impl Audience {
         self.growth = (self.len(), self.growth_now());
         // Until the roll has been called, the relays look idle.
         if self.roll.is_empty() && !is_catching_up {
-            config.members.iter().for_each(|member| self.tree.excuse(member.contact.id));
+            config.voters().for_each(|voter| self.tree.excuse(voter.contact.id));
             // One quiet second moves nobody.
             let stream_kbit = self.stream_kbit.max(mean).max(least_stream_kbit(self.len()));
             // A cell that has been slowed down looks cheap, and a tree that was built for that would keep it slow.

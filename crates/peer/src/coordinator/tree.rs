@@ -237,7 +237,7 @@ impl Tree {
         }
     }
 
-    /// It is a member of the group, and must keep its uplink for the day when it coordinates.
+    /// It is a voter of the group, and must keep its uplink for the day when it coordinates.
     pub fn excuse(&mut self, peer: PeerId) {
         self.dismiss(peer);
         self.nodes.entry(peer).and_modify(|node| node.duty = Duty::Barred);

@@ -14,7 +14,7 @@ const BURST: u64 = 20;
 const TIMER: Duration = Duration::from_millis(35);
 /// A timer may be this late on a healthy machine.
 const PUNCTUAL: Duration = Duration::from_millis(10);
-/// The peer is at its limit if its turns were late more than once in a span this long, for half of the time.
+/// The peer is at its limit if its turns were late more than once in a span this long, for three quarters of the time.
 const SPAN: Duration = Duration::from_millis(300);
 /// A longer gap between turns is a pause, which says nothing of the rate.
 const PAUSE: Duration = Duration::from_secs(3);
@@ -22,7 +22,9 @@ const LEAST_PER_S: f32 = 200.0;
 /// The share of the limit that work which can be spread out may fill.
 const SHARE: f32 = 0.7;
 /// The shortage may pass, so the peer dares more and more: twice as much after this long, and nine times after twice as long.
-const DOUBLES_AFTER: Duration = Duration::from_secs(25);
+/// A machine that is busy for a moment looks the same. So that is the first of these at first, and three times as long whenever the limit is met again.
+const DOUBLES_AFTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(25));
+/// Once that is the second. Until then a limit is forgotten as soon as it has been outgrown.
 const REMEMBERED: Duration = Duration::from_secs(300);
 /// The same for a limit that is only suspected.
 const DOUBT_DOUBLES_AFTER: Duration = Duration::from_millis(1000);
@@ -38,6 +40,7 @@ pub(crate) struct Processor {
     span: Option<Span>,
     /// Datagrams a second, and when they were last too many.
     limit: Option<(f32, Time)>,
+    doubles_after: Duration,
     doubt: Option<(f32, Time)>,
     /// When the share will have had time for all that was handled.
     done_by: Time,
@@ -80,8 +83,9 @@ impl Processor {
 
     fn judge(&mut self, now: Time, span: &Span, datagrams: u64) {
         let per_s = (datagrams as f32 / (now - span.began).as_secs_f32()).max(LEAST_PER_S);
-        if span.late_turns > 1 && 2 * span.lost >= now - span.began {
-            self.limit = Some((per_s, now));
+        if span.late_turns > 1 && 4 * span.lost >= 3 * (now - span.began) {
+            let again = self.limit.map_or(Duration::ZERO, |_| 3 * self.doubles_after);
+            (self.limit, self.doubles_after) = (Some((per_s, now)), again.clamp(DOUBLES_AFTER.0, DOUBLES_AFTER.1));
         } else if let Some((limit, _)) = &mut self.limit
             && span.late_turns == 0
             && per_s > *limit
@@ -89,7 +93,8 @@ impl Processor {
             // A single span may have been run on time that was saved up.
             *limit += (per_s - *limit) / 8.0;
         }
-        self.limit.take_if(|(_, at)| now - *at > REMEMBERED);
+        let remembered = if self.doubles_after < DOUBLES_AFTER.1 { 2 * self.doubles_after } else { REMEMBERED };
+        self.limit.take_if(|(_, at)| now - *at > remembered);
     }
 
     /// Zero if it has lately had time for everything.
@@ -99,12 +104,17 @@ impl Processor {
 
     fn dared_per_s(&self, now: Time) -> Option<f32> {
         let grown = |(per_s, at): (f32, Time), span| per_s * (1.0 + (now - at).div_duration_f32(span).powi(3));
-        self.limit.map(|it| grown(it, DOUBLES_AFTER)).or(self.doubt.map(|it| grown(it, DOUBT_DOUBLES_AFTER)))
+        self.limit.map(|it| grown(it, self.doubles_after)).or(self.doubt.map(|it| grown(it, DOUBT_DOUBLES_AFTER)))
     }
 
     /// How long its inputs have just had to wait, if it is at its limit.
     pub fn lapse(&self, now: Time) -> Duration {
         if self.limit.is_some() && now - self.lapse.1 <= SPAN { self.lapse.0 } else { Duration::ZERO }
+    }
+
+    /// Whether it is at its limit, and this very turn has been waited for so long.
+    pub fn has_waited(&self, now: Time, span: Duration) -> bool {
+        self.limit.is_some() && self.timer.is_some_and(|due| now - due >= span)
     }
 
     /// How long work that can be spread out should wait.
@@ -145,6 +155,12 @@ mod tests {
     #[test]
     fn turns_that_keep_coming_late_show_the_limit() {
         assert_eq!(after_turns(&[25, 25, 100, 100, 100, 100]).limit_per_s(), 500);
+    }
+
+    #[test]
+    fn a_limit_that_was_met_only_once_is_soon_forgotten() {
+        assert_eq!(after_turns(&[[25, 25, 100, 100, 100].as_slice(), &[30; 170]].concat()).limit_per_s(), 0);
+        assert!(after_turns(&[[100; 20].as_slice(), &[30; 170]].concat()).limit_per_s() > 0);
     }
 
     #[test]

@@ -29,8 +29,8 @@ const SETTLE_IN: Duration = Duration::from_secs(3);
 /// Players get so many round trips to open a session with the successor: a hidden one takes two handshakes.
 const NOTICE_TRIPS: u32 = 5;
 const LONGEST_NOTICE: Duration = Duration::from_secs(3);
-/// A handover costs the players less than waiting this long for our disk.
-const DISK_LAG: Duration = Duration::from_millis(200);
+/// A handover costs the players less than waiting this long for our disk or our processor.
+const LONGEST_LAG: Duration = Duration::from_millis(200);
 /// Between one peer's handovers of cells without players. Hundreds at once would strain each successor, who would hand them on.
 const EMPTY_HANDOVER_GAP: Duration = Duration::from_millis(250);
 /// That is for a successor with this line. Among thinner ones the handovers would be the strain that calls for more of them.
@@ -218,7 +218,7 @@ impl Leadership {
 
     /// Whether a crowd brings more datagrams than our processor has time for, however few entries we make.
     fn is_buried(&self, net: &Net) -> bool {
-        self.watchers >= CROWD && self.cannot_carry(net) && !net.processor.lapse(net.now).is_zero()
+        self.watchers >= CROWD && self.cannot_carry(net) && net.processor.has_waited(net.now, LONGEST_LAG)
     }
 
     /// Hands over if players wait for nothing but our disk. Returns when to look again.
@@ -229,7 +229,7 @@ impl Leadership {
             return Time::NEVER;
         }
         let (_, since) = *self.disk_lag.get_or_insert((group.applied(), net.now));
-        let due = since + DISK_LAG + net.slowness() + group.lateness(&Peers { net, crowd });
+        let due = since + LONGEST_LAG + net.slowness() + group.lateness(&Peers { net, crowd });
         if net.now < due {
             return due;
         }
@@ -296,8 +296,10 @@ impl Leadership {
         let ours = net.links.own_vitals();
         // A crowd strains any line, and loses seconds to a successor that has yet to dial it.
         let is_overrun = if crowd < LARGE_CROWD { ours.is_strained() } else { ours.is_overrun() };
-        let waits_for_disk = self.disk_lag.is_some_and(|(_, since)| net.now - since >= DISK_LAG);
-        if crowd == 0 || ours.condition != Condition::Well || is_overrun || waits_for_disk || self.is_buried(net) {
+        let waits_for_disk = self.disk_lag.is_some_and(|(_, since)| net.now - since >= LONGEST_LAG);
+        // Among turns so long, the notice would run out unused.
+        let waits_for_processor = crowd >= CROWD && net.processor.has_waited(net.now, LONGEST_LAG);
+        if crowd == 0 || ours.condition != Condition::Well || is_overrun || waits_for_disk || waits_for_processor {
             return Duration::ZERO;
         }
         (net.links.typical_round_trip() * NOTICE_TRIPS + time_to_dial(net.vitals(successor), crowd)).min(LONGEST_NOTICE)

@@ -126,7 +126,7 @@ impl Leadership {
         let are_thin =
             ours.uplink_kbit < THIN_KBIT && voters().all(|it| net.vitals(it).uplink_kbit < ours.uplink_kbit * 3 / 2);
         let is_held = match self.watchers > SMALL_CELL {
-            true => are_thin || net.now < self.held_until && ours.is_strained(),
+            true => are_thin || net.now < self.held_until && (ours.is_strained() || ours.load_ms > 0),
             false => are_thin && is_new,
         };
         is_held && !net.links.is_uplink_shared() && !voters().any(|it| is_much_stronger(net, it))
