@@ -21,4 +21,4 @@ So a relief probably lacks what its predecessor had checked. Nothing was tried.
 
 While these two are expected to fail, their later seeds do not run.
 
-**Mended since.** Both stories pass unchanged. See [one-controller.md](one-controller.md).
+**Since then** 622 has been mended, and the first row's step is in. The story of 621 passed with it, and failed again once a crowd's batches waited for the voters' words: 2.8 s, and one election. It is still open. See [one-controller.md](one-controller.md).

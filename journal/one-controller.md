@@ -84,7 +84,7 @@ A rush's relief, the flight from an upload and the lagging disk are still rules 
 
 - **530** was no matter of rationing. The coordinator was behind a router, and its forwarders gave it a quarter of their thin lines. That now counts in the score. A long action that is overdue also holds back those behind it, where they can still be refused.
 - **731:** a queue under 60 ms was no strain, so the hold-down did not apply, and yet it counted in the score. Seven players' cell changed hands ten times in a minute. Any queue of its own is now held.
-- **621:** the first lost probe no longer cuts the estimate if five others answered.
+- **621:** the first lost probe no longer cuts the estimate if five others answered. That is not enough: the story passes or fails with small shifts of timing.
 - **622** had two causes at its later seeds. The relief was dropped as soon as it was admitted, and it is no longer recruited if its branch would get no vote.
   And **730:** a relief was recruited by the suspected uplink but handed to by the confirmed one, so one coordinator recruited five in turn and kept the cell for eight seconds.
 
