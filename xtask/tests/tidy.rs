@@ -23,13 +23,13 @@ const GAME: [&str; 3] = ["rules", "bot", "api"];
 const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
 /// The modules of `peer`, likewise: each may import only those before it.
 const PEER_MODULES: &str = "io sizes placement cell backup figures message lineages net disk authority routes chunks feed \
-    env alarms friends discovery coordinator player host admission inquiries overview cuts stored succession genesis peer \
+    env alarms friends discovery doors coordinator player host admission inquiries overview cuts stored succession genesis peer \
     lies formats";
 /// The floors of `node`, from the ground up. Each module may import only those before it.
 const NODE_FLOORS: [&str; 3] = [
-    "app words text_file quantities panics logging clock sockets udp mail waiting new_invite event_loop discovery \
+    "app words text_file quantities panics logging clock sockets udp mail carrier waiting new_invite event_loop discovery \
     port_mapping options picked_ports providers founder reports banned_keys backup",
-    "http host",
+    "http door host",
     "key succession launcher cli",
 ];
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use wire::{PeerId, Reach, Time};
 
+use crate::paths::MANY_LOST;
 use crate::table::Slot;
 use crate::transport::Echo;
 use crate::uplink::Sample;
@@ -73,6 +74,9 @@ impl Links {
         let inward = echo.round_trip.saturating_sub(link.timing.floor()? + excess + lateness);
         if let Some(queue) = self.downlink.take_sample(now, link.id(), inward) {
             self.uplink.foreign_delay.note(now, queue);
+            if millis(queue) / 2 > self.line.told.delay_ms {
+                self.review_uplink(now);
+            }
         }
         if self.probing.hides(echo.sent) {
             return None;
@@ -169,6 +173,8 @@ impl Links {
 
     /// Must follow a change of the estimate. Bad news is told at once, and good news waits for the next ping.
     pub(crate) fn review_uplink(&mut self, now: Time) {
+        let lost = self.liveness.partners.iter().filter(|&&slot| self.table[slot].is_doubted()).count();
+        self.uplink.has_lost_most = lost >= MANY_LOST && 4 * lost > 3 * self.liveness.partners.len();
         self.transport.scheduler.pace = self.uplink.pace(now);
         let Self { line, uplink, .. } = self;
         let own_ms = millis(uplink.own_delay.get(now).max(uplink.backlog.get(now)));
@@ -207,8 +213,8 @@ impl Links {
         let disk_ms = line.vitals.sync_ms.saturating_sub(HIDDEN_SYNC_MS);
         let parts = [line.round_trip_ms.unwrap_or(u16::MAX), handicap_ms(reach), disk_ms];
         let remoteness_ms = parts.into_iter().fold(0, u16::saturating_add);
-        let (condition, goodbye_rank) = (self.liveness.condition, self.liveness.goodbye_rank);
-        Vitals { condition, goodbye_rank, reach, remoteness_ms, ..line.vitals }
+        let vitals = Vitals { condition: self.liveness.condition, reach, remoteness_ms, ..line.vitals };
+        if self.has_own_line() { vitals } else { vitals.with_nothing_to_spare() }
     }
 
     /// Must come before anything is sent.

@@ -62,6 +62,11 @@ pub fn providers_record(table: &wire::ProviderTable) -> (Key, Bytes) {
     (Record::Providers.key(), encode(table))
 }
 
+/// The record of the doors that a peer knows, the nearest first, each with its round trip.
+pub fn doors_record(doors: Vec<(wire::Door, std::time::Duration)>) -> (Key, Bytes) {
+    (Record::Doors.key(), crate::doors::record_of(doors))
+}
+
 /// The record of the latest order that a peer knows of.
 pub fn order_record(order: &wire::Order) -> (Key, Bytes) {
     (Record::Order.key(), encode(order))
@@ -76,4 +81,9 @@ pub fn lineage_record(lineage: &wire::Lineage) -> (Key, Bytes) {
 pub fn first_records(seed: u64) -> (Vec<(Key, Bytes)>, Mark) {
     let stamp = Stamp::first(&mut Rng::with_seed(seed));
     (vec![(Record::Stamp.key(), encode(&stamp))], stamp.mark())
+}
+
+/// The record of a founder who is to restore these cells from a backup.
+pub fn dormant_record(new: &crate::backup::NewWorld) -> (Key, Bytes) {
+    (Record::Dormant.key(), crate::host::dormant_record(&new.dormant))
 }

@@ -29,7 +29,7 @@ const FRAGMENT_AFTER: Duration = Duration::from_millis(800);
 /// Under congestion only its fourth does.
 const FRAGMENT_AT_LAST: Duration = Duration::from_millis(2000);
 /// Partners hear from each other more often than this.
-const IN_TOUCH: Duration = Duration::from_secs(4);
+pub(super) const IN_TOUCH: Duration = Duration::from_secs(4);
 
 /// A datagram, and the way that it is to go.
 pub struct Parcel {
@@ -56,6 +56,7 @@ impl Transport {
             match turn {
                 Turn::Session(id) => self.serve(now, id, class),
                 Turn::Ready(parcel) => self.dispatch(now, class, *parcel),
+                Turn::Exchange(id) => self.serve_exchange(now, id, class),
                 Turn::Call(call) => {
                     answers += 1;
                     self.answer(now, *call);
@@ -218,8 +219,13 @@ impl Transport {
             prober.inspect(|&prober| self.queue_item(now, prober, Class::Event, &Item::Busy));
             return self.usage.dropped += 1;
         }
+        if let Some(next) = self.next_forwarder(now, to) {
+            self.usage.forwarded += datagram.len() as u64;
+            let onward = Item::Onward { from: from.id, addr: from.addr, to, class, datagram };
+            return self.queue_item(now, next, class, &onward);
+        }
         if let Purpose::Probe(Some(addr)) | Purpose::Lookup(Some(addr)) = purpose {
-            self.dial_for(now, from.id, &Contact::new(to, addr));
+            self.dial_for(now, from.id, &Contact::new(to, addr), true);
         }
         if let Some((receiver, _)) = self.direct_session(to) {
             let sender = self.direct_session(from.id).filter(|_| !is_probe);
@@ -231,7 +237,7 @@ impl Transport {
     }
 
     /// The end of every way out. Returns the bytes on the wire.
-    fn emit(&mut self, now: Time, class: Option<Class>, to: SocketAddr, datagram: Vec<u8>) -> usize {
+    pub(super) fn emit(&mut self, now: Time, class: Option<Class>, to: SocketAddr, datagram: Vec<u8>) -> usize {
         // The headers of IP and UDP count against the line too.
         let bytes = datagram.len() + if to.is_ipv4() { 28 } else { 48 };
         self.scheduler.charge(now, bytes);

@@ -104,13 +104,16 @@ pub struct Handshake {
     pub ruled_out: Vec<Path>,
     /// The peer is behind a router that lets no stranger in, so nobody but its rendezvous peer should dial it for us.
     pub is_hidden: bool,
+    /// We dial only in order to forward for somebody.
+    pub is_scout: bool,
     /// QUIC's latest packet, for a path that is added later.
     pub last_sent: Vec<u8>,
 }
 
 impl Handshake {
     pub fn new(paths: Vec<Path>, is_hidden: bool) -> Self {
-        Self { paths, fallback: None, tried_once: None, ruled_out: Vec::new(), is_hidden, last_sent: Vec::new() }
+        let (fallback, tried_once, ruled_out, is_scout, last_sent) = Default::default();
+        Self { paths, fallback, tried_once, ruled_out, is_hidden, is_scout, last_sent }
     }
 }
 
@@ -368,7 +371,9 @@ impl Session {
         load.dequeued.clear();
         let is_due = self.quic_due.take_if(|due| classes.contains(due)).is_some();
         let written = if self.is_open() { self.unload_outbox(now, classes, load)? } else { 0 };
-        if is_due || written > 0 {
+        // It would otherwise leave a moment later, in a datagram of its own. A forwarder would keep the items in QUIC's order.
+        let has_ack = !load.items.is_empty() && matches!(self.path, Path::Direct(_)) && self.quic.hasten_ack();
+        if is_due || written > 0 || has_ack {
             self.quic.transmit(now, &mut load.quic);
         }
         if !load.quic.is_empty() {

@@ -81,7 +81,6 @@ fn queues_at_the_far_end_do_not_cut_the_estimate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 603")]
 fn a_sag_is_found_and_told_to_partners_within_five_seconds() {
     for queue in [50, 200, 1000] {
         let mut net = home(queue, 10_000, ms(2), ms(queue));
@@ -94,7 +93,7 @@ fn a_sag_is_found_and_told_to_partners_within_five_seconds() {
         let told: Vec<_> = (1..9).map(|n| net.nodes[n].links.vitals(net.id(0)).unwrap()).collect();
         assert!(told.iter().all(|vitals| vitals.is_strained()), "{queue}: {told:?}");
         assert!(net.nodes[0].log.iter().any(|(_, output)| *output == Output::Strained));
-        assert!(told.iter().all(|vitals| vitals.uplink_kbit < 2000), "known issue 603, {queue}: {told:?}");
+        assert!(told.iter().all(|vitals| vitals.uplink_kbit < 2000), "{queue}: {told:?}");
     }
 }
 
@@ -167,6 +166,20 @@ fn a_peer_whose_line_comes_back_slower_does_not_keep_it_full_with_handshakes() {
         net.run(ms(30_000));
         let up = (1..=partners).filter(|&n| net.health(0, n) == Health::Up && net.health(n, 0) == Health::Up).count();
         assert_eq!(up, partners, "at {kbit} kbit/s");
+    }
+}
+
+/// The one partner that got through used to keep the estimate from being cut, on about one seed in four.
+#[test]
+fn nor_if_a_few_of_its_sessions_have_opened() {
+    for seed in 1..=8 {
+        let mut net = Net::settled(25, seed);
+        (net.nodes[0].kbit, net.nodes[0].queue) = (250, ms(4096));
+        (1..25).for_each(|n| net.cut(0, n));
+        net.run(ms(25_000));
+        net.cuts.clear();
+        net.run(ms(40_000));
+        assert!((1..25).all(|n| net.health(0, n) == Health::Up), "seed {seed}");
     }
 }
 

@@ -2,14 +2,17 @@
 //!
 //! [`peer::backup`] says which copies fit together. This gets them from a running peer, and moves the bytes.
 
+pub mod archive;
 pub mod collect;
+pub mod command;
 pub mod copies;
 mod cut;
 mod friend;
-mod line;
 pub mod offer;
+mod progress;
 pub mod refound;
-pub mod save;
+pub mod restoring;
+mod save;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +21,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use game::Game;
 use peer::backup::{Outline, Patch, Snapshot, Survey};
+use peer::succession::Collect;
 use tokio::time::Instant;
 use wire::{CellId, World};
 
@@ -31,7 +35,7 @@ const MAX_ROUNDS: usize = 200;
 /// Copies are written after so long whether or not they fit each other, which they may never do while friends travel.
 const COPYING: Duration = Duration::from_secs(5);
 
-/// Copies that are being brought up to date through a running peer. Each is as one of its hosts has it.
+/// Copies that are being brought up to date through a running peer. Each is as two of its hosts have it.
 struct Gathering {
     game: &'static dyn Game,
     world: World,
@@ -91,7 +95,10 @@ impl Gathering {
         let old = self.newest.get(&cell).map(wire::encode).unwrap_or_default();
         let patch = client.copy(cell, wire::encode(&Outline::of(&old))).await.ok()?;
         let snapshot: Snapshot = wire::decode(&wire::decode::<Patch>(&patch).ok()?.apply(&old)?).ok()?;
-        (snapshot.cell == cell).then_some(snapshot)
+        if snapshot.cell != cell {
+            return None;
+        }
+        snapshot.confirmed_by(&collect::ask_own(client, Collect::Digests(cell, snapshot.stretch())).await.ok()?)
     }
 
     fn is_news(&self, snapshot: &Snapshot) -> bool {

@@ -19,9 +19,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use wire::{Blob, Map, Time};
 
+use crate::carrier::Carriers;
 use crate::clock::Clock;
 use crate::logging::LogFormat;
-use crate::mail::{self, Condition, MAX_TURN, Mail, Outbox};
+use crate::mail::{self, Carried, Condition, Doorstep, MAX_TURN, Mail, Outbox};
 use crate::new_invite::NewInvite;
 use crate::udp::Udp;
 
@@ -47,6 +48,9 @@ pub struct EventLoop {
     new_invite: Option<NewInvite>,
     /// Takes friends' questions about the folder.
     offer: Option<SyncSender<Collector>>,
+    /// Takes the cells that are to be made from a backup.
+    restoring: Option<SyncSender<wire::CellId>>,
+    carriers: Option<Carriers>,
     clients: Map<ClientId, Outbox>,
     awaited: Vec<(Condition, oneshot::Sender<()>)>,
     glance_at: Time,
@@ -72,6 +76,8 @@ impl EventLoop {
             log,
             new_invite,
             offer: None,
+            restoring: None,
+            carriers: None,
             clients: Map::default(),
             awaited: Vec::new(),
             glance_at: Time(0),
@@ -84,8 +90,12 @@ impl EventLoop {
         }
     }
 
-    pub fn offering(self, offer: SyncSender<Collector>) -> Self {
-        Self { offer: Some(offer), ..self }
+    pub fn offering(self, offer: SyncSender<Collector>, restoring: SyncSender<wire::CellId>) -> Self {
+        Self { offer: Some(offer), restoring: Some(restoring), ..self }
+    }
+
+    pub fn with_carriers(self, carriers: Carriers) -> Self {
+        Self { carriers: Some(carriers), ..self }
     }
 
     /// Says when the next turn is due, unless the peer has left.
@@ -98,7 +108,9 @@ impl EventLoop {
             let take = |from, datagram: &[u8]| {
                 let read_at = self.clock.now();
                 now = self.clock.at(read_at);
-                self.peer.receive(now, from, datagram)
+                if !wire::is_carried(from) {
+                    self.peer.receive(now, from, datagram)
+                }
             };
             self.is_flooded = self.udp.receive(MAX_TURN, take) >= MAX_TURN;
         }
@@ -107,6 +119,9 @@ impl EventLoop {
         self.new_invite.take_if(|invite| invite.settle(&self.peer));
         self.turned_at = now;
         self.wake = Some(if self.is_flooded { now } else { self.peer.next_wake().min(now + NAP) });
+        if let Some(carriers) = &mut self.carriers {
+            carriers.follow(self.peer.door_call());
+        }
         self.carry_out();
         if now >= self.glance_at {
             self.glance_at = now + GLANCE;
@@ -133,6 +148,14 @@ impl EventLoop {
                 Input::ClientCame(client)
             }
             Mail::Until(condition, waiter) => return self.awaited.push((condition, waiter)),
+            Mail::Carried(Carried::Datagram(from, datagram)) => return self.peer.receive(now, from, &datagram),
+            Mail::Carried(Carried::Opened(addr, queue)) => {
+                return self.carriers.as_mut().map_or((), |it| it.open(addr, queue));
+            }
+            Mail::Carried(Carried::Closed(call)) => return self.peer.on_door_closed(now, call),
+            Mail::Doorstep(asker) => {
+                return asker.send(Doorstep { contact: self.peer.contact(), doors: self.peer.doors() }).unwrap_or(());
+            }
             Mail::Outlook(asker) => return asker.send(self.peer.outlook()).unwrap_or(()),
             Mail::Admission(asker) => return asker.send(self.peer.admission()).unwrap_or(()),
             Mail::Reach(asker) => return asker.send(self.peer.reach()).unwrap_or(()),
@@ -149,6 +172,11 @@ impl EventLoop {
         let mut has_replies = false;
         for effect in self.effects.drain(..) {
             match effect {
+                Effect::Transmit { to, datagram } if wire::is_carried(to) => {
+                    if let Some(carriers) = &self.carriers {
+                        carriers.send(to, datagram);
+                    }
+                }
                 Effect::Transmit { to, datagram } => self.udp.send(to, &datagram),
                 Effect::Write(batch) => self.batches.push(batch),
                 Effect::StoreChunk(chunk, Blob::Bytes(bytes)) => self.disk.store_chunk(chunk.hash, bytes),
@@ -156,6 +184,7 @@ impl EventLoop {
                 Effect::ReadChunk(hash) => self.disk.read_chunk(hash),
                 Effect::EraseChunk(hash) => self.disk.erase_chunk(hash),
                 Effect::ReadPart(question) => _ = self.offer.as_ref().map(|offer| offer.try_send(*question).is_ok()),
+                Effect::Restore(cell) => _ = self.restoring.as_ref().map(|it| it.try_send(cell).is_ok()),
                 Effect::Reply(client, reply) => {
                     self.clients.get(&client).inspect(|outbox| outbox.push(reply));
                     has_replies = true;

@@ -3,6 +3,7 @@
 mod acts;
 mod advice;
 mod always_on;
+mod archives;
 mod backups;
 mod belongings;
 mod client_api;
@@ -12,6 +13,7 @@ mod copies;
 mod discovery;
 mod disks;
 mod divergence;
+mod doors;
 mod exports;
 mod followers;
 mod forwarding;

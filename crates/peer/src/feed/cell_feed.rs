@@ -13,7 +13,7 @@ use super::drafts::Drafts;
 use super::replicated_view::Reach;
 use super::{EventBatch, ReplicatedView};
 use crate::cell::Events;
-use crate::message::{Appended, FeedTalk, JointWord, KeyTag, Message, RouteTalk, SealedBatch, WordTalk};
+use crate::message::{FeedTalk, JointWord, KeyTag, Message, RouteTalk, SealedBatch, WordTalk};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -388,7 +388,7 @@ impl Feed {
             {
                 let Some(recent) = next(&level[0]) else { continue };
                 let committed = self.committed.filter(|_| self.parent.is_none() && !recent.events.is_empty());
-                let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone(), Appended(committed)));
+                let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone(), committed));
                 let is_in_turn = recent.reach() == replicated.reach() && net.now >= level[0].caught_up_at;
                 let can_be_missed = recent.events.is_empty() || recent.sealed.signature.is_some() && is_in_turn;
                 let care = if care == Care::Once && !can_be_missed { Care::Reliable } else { care };

@@ -35,6 +35,10 @@ pub enum Collect {
     Cut(CellId, crate::cell::Cut),
     /// The cell's voters who are not known to be down, and whether it has a coordinator.
     Hosts(CellId),
+    /// The [`Digests`](crate::backup::Digests) of the cell's voters.
+    Digests(CellId, crate::backup::Stretch),
+    /// One of a cell's chunks, for a backup. It may wait long for its turn.
+    Fetch(CellId, wire::ChunkRef),
 }
 
 /// Who rules the world and who is out of it.
@@ -51,7 +55,7 @@ impl Collect {
     pub(super) fn ask(self, net: &mut Net, serial: Tag) {
         match self {
             Self::Friends | Self::Lineage | Self::Uptime | Self::IsOut(_) | Self::Standings(_) => {}
-            Self::Cut(..) | Self::Hosts(_) => {}
+            Self::Cut(..) | Self::Hosts(_) | Self::Digests(..) | Self::Fetch(..) => {}
             Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
             Self::Clocks(friend) => net.send(&friend, Message::Copies(CopyTalk::Clocks { serial })),
             Self::Log(friend, cell) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell })),

@@ -5,6 +5,8 @@ mod ceilings;
 mod changes;
 mod collecting;
 mod cutting;
+mod digests;
+mod fetching;
 mod posting;
 mod reading;
 
@@ -16,6 +18,9 @@ use wire::{Blob, CellId, Data, Epoch, Hash, PeerId, Time};
 pub use self::ceilings::Ceilings;
 use self::changes::Changes;
 pub use self::collecting::{Collect, Standings};
+pub(crate) use self::digests::Digesting;
+use self::fetching::Fetching;
+pub use self::fetching::{MAX_FETCHES, PUT_OFF};
 use self::reading::ReadMarks;
 pub(crate) use self::reading::Reading;
 use crate::ClientId;
@@ -45,6 +50,7 @@ pub(crate) struct Inquiries {
     serial: Tag,
     wake: Option<Time>,
     pub changes: Changes,
+    pub fetching: Fetching,
     pub read_marks: ReadMarks,
 }
 
@@ -83,6 +89,7 @@ pub(crate) enum Subject {
     Snapshot,
     Cut(crate::cell::Cut),
     Copy(Outline),
+    Digests(Box<Digesting>),
     /// Of all cells.
     Changes,
     Chunk(Hash),
@@ -129,6 +136,7 @@ impl Inquiries {
 
     /// A client that has left is shown no more letters. Those that it has named as shown are still marked.
     pub fn forget(&mut self, client: ClientId) {
+        self.fetching.forget(client);
         self.open.retain(|it| it.client != client || it.subject != Subject::StaleRead(Reading::All));
     }
 
@@ -184,7 +192,10 @@ impl Inquiries {
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         let Subject::StaleRead(reading) = &inquiry.subject else { return };
         let read = reading.among(game.letters(&scene.private), hashes.unwrap_or_default());
-        scene.private = game.unseal(scene.private, net.me.id, &|sender| wire::Seal::between(&net.identity, sender));
+        let unseal =
+            || game.unseal(scene.private.clone(), net.me.id, &|sender| wire::Seal::between(&net.identity, sender));
+        let Some(private) = net.identity.attempt(unseal) else { return };
+        scene.private = private;
         if player.show_from_afar(net, inquiry.asker(), inquiry.tag, proposals, scene, read) {
             self.open.remove(at);
             return;
@@ -192,6 +203,13 @@ impl Inquiries {
         inquiry.behind += 1;
         if inquiry.behind == 1 {
             (inquiry.next, self.wake) = (net.now, Some(net.now));
+        }
+    }
+
+    /// A visitor's page has answered, perhaps by opening the letters that a stale read had brought.
+    pub fn on_signed(&mut self, now: Time) {
+        for inquiry in self.open.iter_mut().filter(|it| matches!(it.subject, Subject::StaleRead(_))) {
+            (inquiry.next, self.wake) = (now, Some(now));
         }
     }
 
@@ -229,25 +247,31 @@ impl Inquiries {
     }
 
     pub fn on_chunk(&mut self, net: &mut Net, hash: Hash, contents: &Blob) {
-        if self.open.iter().all(|inquiry| inquiry.subject.chunk() != Some(hash)) || contents.name().hash != hash {
-            return;
-        }
+        let is_fetched = self.fetching.wants(hash);
+        let is_wanted = is_fetched || self.open.iter().any(|inquiry| inquiry.subject.chunk() == Some(hash));
+        let Some(name) = is_wanted.then(|| contents.name()).filter(|name| name.hash == hash) else { return };
         let data = match contents {
             Blob::Bytes(bytes) => Data(bytes.clone()),
             Blob::StandIn(_) => Data::default(),
         };
+        if is_fetched {
+            self.fetching.on_chunk(net, name, &data);
+        }
         for Inquiry { client, tag, .. } in self.open.extract_if(.., |inquiry| inquiry.subject.chunk() == Some(hash)) {
             net.reply(client, Reply::Read { tag, data: data.clone() });
         }
     }
 
     pub fn wake(&self) -> Time {
-        self.wake.unwrap_or(Time::NEVER).min(self.read_marks.wake())
+        self.wake.unwrap_or(Time::NEVER).min(self.read_marks.wake()).min(self.fetching.wake)
     }
 
     /// A peer that has been `turned_away` meanwhile gives that as the reason for a silence.
     pub fn tend(&mut self, env: &mut Env, player: &mut Player, turned_away: Option<String>) {
         let now = env.net.now;
+        if now >= self.fetching.wake {
+            self.fetching.tend(env);
+        }
         self.hold_posts(env, player);
         self.read_marks.tend(env, player, &mut self.serial);
         for Inquiry { client, tag, cell, tries, clearance, .. } in self.open.extract_if(.., |it| now >= it.deadline) {
@@ -259,6 +283,7 @@ impl Inquiries {
         for Inquiry { client, tag, .. } in self.open.extract_if(.., is_over) {
             env.net.reply(client, Reply::Read { tag, data: Data(self.changes.encode()) });
         }
+        self.answer_with_digests(&mut env.net);
         for inquiry in self.open.iter_mut().filter(|inquiry| now >= inquiry.next) {
             let voters = env.routes.hint(inquiry.cell).map_or(&[][..], |hint| &hint.voters);
             let unknown = voters.is_empty();
@@ -287,6 +312,7 @@ impl Inquiries {
                     env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY }));
                 }
                 Subject::Collect(ref what) => what.ask(&mut env.net, inquiry.serial),
+                Subject::Digests(ref mut it) => it.ask(&mut env.net, inquiry.cell, inquiry.serial, voters),
                 Subject::Changes => self.changes.ask(&mut env.net),
                 // The coordinator's is the newest, but any voter's will do.
                 Subject::Copy(ref outline) if !unknown => {
@@ -306,7 +332,7 @@ impl Inquiries {
                 _ if !unknown && inquiry.tries == 0 => {}
                 Subject::Changes | Subject::Collect(_) => {}
                 // A late copy says nothing against the coordinator.
-                Subject::Copy(_) => env.routes.search(&mut env.net, inquiry.cell),
+                Subject::Copy(_) | Subject::Digests(_) => env.routes.search(&mut env.net, inquiry.cell),
                 // Looking at a cell is no reason for it to be born, and one that was not found is sought only once.
                 Subject::StaleRead(_) if inquiry.tries == 0 || inquiry.named.is_some() => {
                     env.routes.search(&mut env.net, inquiry.cell)

@@ -188,6 +188,7 @@ impl Peer {
             contacts,
             names,
             expelled: net.lineages.expulsions.filter(),
+            doors: self.doors.for_an_invite(net),
         }
     }
 
@@ -202,7 +203,7 @@ impl Peer {
         let served = |peer| all.iter().filter(|other| other.via.is_some_and(|via| via.id == peer)).count();
         let rank = |(place, contact): (usize, &Contact)| {
             let link::Vitals { reach, condition, .. } = net.vitals(contact.id);
-            let is_absent = place >= net.overlay.len() || condition == Condition::Leaving;
+            let is_absent = place >= net.overlay.len() || condition.is_leaving();
             let doubt = (reach != Reach::Open).then(|| Reverse(served(contact.id)));
             ((contact.via.is_some() || reach.is_hidden(), is_absent, doubt), *contact)
         };
@@ -246,6 +247,7 @@ impl Peer {
             is_hidden: net.links.own_vitals().reach.is_hidden(),
             go_between: net.me.via.map(|via| via.id),
             mapped: self.mapped,
+            through_door: net.links.own_door().and_then(|door| Some(self.doors.url_of(door.id)?.to_string())),
             dht_answers: self.dht.answers,
             dht_refuses: self.dht.refuses,
             cell: self.player.cell(),
@@ -258,6 +260,7 @@ impl Peer {
                 .collect(),
             homestead: self.player.private().and_then(|private| self.env.game.homestead(private)),
             friends: self.friends.releases(net),
+            on_backup: self.host.cells_on_backup() as u32,
             knows_homestead: self.player.private().is_some(),
             home_is_full: !net
                 .world

@@ -332,7 +332,7 @@ impl Peer {
                 export(to, Export::Notice(TransferNotice::Delivered(Departure { number, epoch }, player)))
             }
             Lie::Reserved { to, player, id } => {
-                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX })
+                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX, is_crowded: false })
             }
             Lie::Moved(player) => {
                 export(tree::home_of(&world, player), Export::Notice(TransferNotice::Moved(player, far(cell))))
@@ -341,7 +341,7 @@ impl Peer {
                 Message::Answer(cell, Answer::Outcome(key, Outcome::Saved { cell, version: Version(1) }))
             }
             Lie::Overloaded(key) => Message::Answer(cell, Answer::Overloaded(key)),
-            Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
+            Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login::new(u32::MAX, [0; 8]))),
             Lie::Forked => Message::Answer(cell, Answer::Forked),
             Lie::TooOld(member) => {
                 let (ancestry, (proof, lacked)) = (crate::message::Ancestry::TooOldToTell, Default::default());
@@ -353,19 +353,13 @@ impl Peer {
                 let assign = FeedTalk::Assign { epoch, parent: me, relay: false, pass: None };
                 self.env.net.shout(&victim, &Message::Feed(cell, assign));
                 let batch = wire::encode(&EventBatch::new(epoch, after, Tick(1 << 40), Vec::new()));
-                Message::Feed(
-                    cell,
-                    FeedTalk::Batch(SealedBatch { batch, signature: None }, crate::message::Appended(None)),
-                )
+                Message::Feed(cell, FeedTalk::Batch(SealedBatch { batch, signature: None }, None))
             }
             Lie::Event(after, epoch, committed) => {
                 let assign = FeedTalk::Assign { epoch, parent: me, relay: false, pass: None };
                 self.env.net.shout(&victim, &Message::Feed(cell, assign));
                 let batch = wire::encode(&EventBatch::new(epoch, after, committed.tick, vec![committed]));
-                Message::Feed(
-                    cell,
-                    FeedTalk::Batch(SealedBatch { batch, signature: None }, crate::message::Appended(None)),
-                )
+                Message::Feed(cell, FeedTalk::Batch(SealedBatch { batch, signature: None }, None))
             }
             Lie::Usurp(member) => Message::Group(cell, group::Message::forged(member, false)),
             Lie::Dismiss(member) => Message::Group(cell, group::Message::forged(member, true)),
@@ -433,9 +427,10 @@ impl Peer {
             }
             Lie::Invite => invite(Vec::new(), vec![me]),
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell, account: Box::default() }),
-            Lie::Wake(child, voters) => {
-                Message::Seat(child, SeatTalk::Wake { parent: cell, era: Default::default(), rules: 0, voters })
-            }
+            Lie::Wake(child, voters) => Message::Seat(
+                child,
+                SeatTalk::Wake { parent: cell, era: Default::default(), rules: 0, voters, is_dormant: false },
+            ),
             Lie::Frozen(custodian) => {
                 Message::Request(custodian, CellRequest::Thaw(cell, ThawTalk::Begin(hint(vec![me]))))
             }
@@ -536,7 +531,7 @@ impl Peer {
                 )
             }
             Demand::SessionRequest(asked) => {
-                let login = Login { number: 1 << 10, nonce: [0; 8] };
+                let login = Login::new(1 << 10, [0; 8]);
                 Message::Request(
                     cell,
                     CellRequest::Enter(Box::new(Entrance {

@@ -36,7 +36,9 @@ impl Sharing {
                 | Record::Permits
                 | Record::LeftBehind
                 | Record::Handovers
+                | Record::Doors
                 | Record::Habit
+                | Record::Dormant
                 | Record::Hidden,
             ) => Self::Dropped,
             Some(

@@ -82,7 +82,7 @@ impl<'a> Sheet<'a> {
         let judged = saved + against_rules + refused + unanswered;
         let ticks = self.sum(|measure| measure == Measure::Ticks);
         let [p01, p50] = ticks.percentiles([10, 500]).map(number);
-        json!({
+        let mut figures = json!({
             "seen_ms": self.seen(|_| true),
             "seen_by_all_ms": self.of_measure(Measure::SeenByAll),
             "bystander_seen_ms": self.of_measure(Measure::SeenByBystander),
@@ -128,7 +128,12 @@ impl<'a> Sheet<'a> {
             "disk_mb": self.of_measure(Measure::Disk),
             "log_kb": self.of_measure(Measure::Log),
             "contacts": self.of_measure(Measure::Contacts),
-        })
+        });
+        figures["native_seen_ms"] = self.of_measure(Measure::SeenNatively);
+        figures["visitor_seen_ms"] = self.of_measure(Measure::SeenWithVisitor);
+        figures["blocked_seen_ms"] = self.of_measure(Measure::SeenWithBlocked);
+        figures["door_switch_ms"] = self.of_measure(Measure::DoorSwitch);
+        figures
     }
 }
 
@@ -148,6 +153,11 @@ pub(super) fn all(findings: &Findings, violations: &[Violation], excused: usize)
         "played": ratio(whole.count(Count::VisitsPlayed), visits),
         "within_5s": ratio(whole.count(Count::VisitsPrompt), visits),
         "kept_waiting": whole.count(Count::VisitsKeptWaiting),
+    });
+    all["backup"] = json!({
+        "count": tally.backups.iter().filter(|it| it.is_whole).count(),
+        "line_share": number(tally.backups.first().map(|it| it.line_share)),
+        "copied_share": number(tally.backups.last().map(|it| it.copied_share)),
     });
     all["breakdown"] = tally.breakdown.json();
     all["exposure"] = exposure(&tally.exposure);

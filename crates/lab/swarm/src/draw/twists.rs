@@ -34,12 +34,16 @@ pub enum Twist {
     Successors,
     /// Friends with hundreds of cells, on uneven lines, whose goodbyes overlap.
     Goodbyes,
+    /// Backups among the faults, of which some are killed. The judge founds a successor of each.
+    Backups,
+    /// A rush among strangers, as one of the faults strikes.
+    Rush,
 }
 
 impl Twist {
-    pub const ALL: [Self; 9] = {
+    pub const ALL: [Self; 11] = {
         use Twist::*;
-        [Moderation, Sleepers, FarVoter, ManyCells, BusyCell, Races, EarlierRules, Successors, Goodbyes]
+        [Moderation, Sleepers, FarVoter, ManyCells, BusyCell, Races, EarlierRules, Successors, Goodbyes, Backups, Rush]
     };
 
     /// The seed that lays this twist over a `plain` one.
@@ -65,6 +69,8 @@ impl Dice {
             Twist::EarlierRules => self.add_earlier_rules(scenario),
             Twist::Successors => self.add_successors(scenario),
             Twist::Goodbyes => self.add_goodbyes(scenario),
+            Twist::Backups => self.add_backups(scenario),
+            Twist::Rush => self.add_rush(scenario),
         }
         scenario.events.sort_by_key(|event| event.at);
     }
@@ -131,6 +137,32 @@ impl Dice {
         scenario
             .events
             .extend([once(start, Some(burst), painters), once(start + gathering, None, Kind::Degrade { who, to })]);
+    }
+
+    /// The world grows and its cells do not, so that few peers have a session with each other.
+    fn add_rush(&mut self, scenario: &mut Scenario) {
+        let cells = f64::from(scenario.cells());
+        scenario.events.retain(|event| !matches!(event.kind, Kind::Crowd { .. }));
+        (scenario.week, scenario.peers.online, scenario.players.actions_per_s) = (None, self.0.u32(130..=180), 0.2);
+        scenario.world.cells_per_peer = cells.max(60.0) / f64::from(scenario.peers.online);
+        for event in &mut scenario.events {
+            let aim = event.kind.who_mut().and_then(|who| who.cell.as_mut());
+            if let Some(aim) = aim.filter(|aim| **aim == CellChoice::Popular(1)) {
+                *aim = CellChoice::Crowd;
+            }
+        }
+        let (over, lasts) = (self.span(2_000..=5_000), self.span(8_000..=20_000));
+        let fault = self.0.choice(&scenario.events).map_or(Duration::ZERO, |event| event.at.0);
+        let start = fault.saturating_sub(self.span(0..=6_000).0);
+        scenario.duration.0 = scenario.duration.0.max(start + lasts.0 + Duration::from_secs(5));
+        let rush = Kind::Crowd {
+            players: self.0.u32(50..=80),
+            over,
+            actions_per_s: Some(0.5),
+            host_uplink_mbit: self.one_of(&[None, Some(2.0)]),
+            home_within: self.one_of(&[None, Some(Span::secs(3))]),
+        };
+        scenario.events.push(once(start, Some(lasts), rush));
     }
 
     fn add_many_cells(&mut self, scenario: &mut Scenario) {
@@ -218,6 +250,23 @@ impl Dice {
         for _ in 0..4 {
             let at = Duration::from_millis(self.0.u64(5_000..scenario.duration.0.as_millis() as u64));
             scenario.events.push(once(at, None, Kind::Refound));
+        }
+    }
+
+    fn add_backups(&mut self, scenario: &mut Scenario) {
+        let downlink_mbit = [10.0, 100.0][self.0.usize(..2)];
+        for _ in 0..3 {
+            let at = Duration::from_millis(self.0.u64(..scenario.duration.0.as_millis() as u64));
+            scenario.events.push(once(at, None, Kind::Backup { downlink_mbit }));
+            if self.0.u8(..3) == 0 {
+                let who = Who { of: Pool::Backup, cell: None, amount: Amount::Share(1.0) };
+                let at = (at + Duration::from_millis(self.0.u64(..3_000))).min(scenario.duration.0);
+                scenario.events.push(once(
+                    at,
+                    Some(Span(Duration::from_secs(2))),
+                    Kind::Crash { who, disk: DiskFate::Kept },
+                ));
+            }
         }
     }
 }

@@ -56,7 +56,7 @@ impl Replica {
             }
             FeedTalk::Notify(epoch, index, share, incarnations) => {
                 owed.entries.drain(..(owed.entries.len() + 1).saturating_sub(MAX_OWED));
-                owed.entries.push(Notice { epoch, index, share, incarnations: incarnations.0 });
+                owed.entries.push(Notice { epoch, index, share, incarnations });
             }
             _ => {}
         }
@@ -69,9 +69,7 @@ impl Replica {
             && !group.is_halted()
             && !group.is_suspended()
             && net.condition() == Condition::Well;
-        let open = || net.links.contact(asker).filter(|_| net.links.is_warm(net.now, asker));
-        let asker = if asker == net.me.id { Some(net.me) } else { open() };
-        if let Some(asker) = asker.filter(|_| is_fit) {
+        if let Some(asker) = net.contact_at_hand(asker).filter(|_| is_fit) {
             say_fit(env, group, self.cell, (source, asker), (player, id), None);
         }
     }
@@ -96,7 +94,7 @@ impl Replica {
         } else if let Some(coordinator) = self.awake.as_mut().and_then(|it| it.coordinator.as_mut())
             && let Some(place) = self.group.config().voters().position(|voter| voter.contact.id == to.id)
         {
-            coordinator.notify_with(net, (to, place as u8), message);
+            coordinator.notify_with(net, &self.group, (to, place as u8), message);
         }
     }
 }
