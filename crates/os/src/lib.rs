@@ -226,6 +226,9 @@ pub fn ignore_icmp_errors(socket: &UdpSocket) {
     system::ignore_icmp_errors(socket)
 }
 
+/// Whether a server that restarts needs `SO_REUSEADDR` for its TCP port. On Windows that would let another program share it.
+pub const REBINDING_NEEDS_REUSE: bool = cfg!(unix);
+
 /// Whether one read of a socket takes as many of the waiting datagrams as it has room for.
 pub const READS_SEVERAL_DATAGRAMS: bool = cfg!(target_os = "linux");
 
@@ -270,6 +273,12 @@ pub fn share_one_heap() {
 /// millisecond, and the terminal takes colours. Call it within a Tokio runtime.
 pub fn prepare_to_host() -> io::Result<()> {
     system::prepare_to_host()
+}
+
+/// Lets this process have as many sockets and files as the system would grant it. A door has two for each visitor.
+pub fn allow_many_files() {
+    #[cfg(unix)]
+    system::allow_many_files()
 }
 
 /// The ways in which the user or the system asks this process to end. While this exists, none of them ends it at once.

@@ -1,14 +1,15 @@
 //! Who is who: a peer, and the player at it, are one Ed25519 key.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
-use crate::Hash;
 use crate::codec::hex_bytes;
+use crate::signing_key::SigningKey;
+use crate::{Hash, Lender, Loan};
 
 /// A peer's public key.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, TS)]
@@ -104,13 +105,35 @@ fn report(work: SignatureWork) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature([u8; 32], [u8; 32]);
 
-/// A peer's private key.
+impl Signature {
+    /// Holds for nothing.
+    pub(crate) const VOID: Self = Self([0; 32], [0; 32]);
+}
+
+/// A peer's private key, or the key that a door has been [lent](Loan) in place of a visitor's.
 #[derive(Clone)]
-pub struct Identity(pub(crate) SigningKey, Option<Shortcut>);
+pub struct Identity(pub(crate) SigningKey, Option<Shortcut>, pub(crate) Option<Arc<Lender>>);
 
 impl Identity {
     pub fn from_secret(secret: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&secret), None)
+        Self(SigningKey::new(secret), None, None)
+    }
+
+    /// This key, standing in for the player's. `None` unless the player has lent that to it.
+    pub fn borrowing(self, player: PlayerId, world: Hash, loan: Loan) -> Option<Self> {
+        let is_lent = loan.key == self.id() && loan.is_from(player, world);
+        is_lent.then(|| Self(self.0, self.1, Some(Arc::new(Lender::new(player, loan)))))
+    }
+
+    pub fn lender(&self) -> Option<&Lender> {
+        self.2.as_deref()
+    }
+
+    /// The result of some signing or sealing, unless that is void because the lender has yet to answer.
+    pub fn attempt<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
+        let misses = || self.lender().map(Lender::misses);
+        let before = misses();
+        Some(work()).filter(|_| misses() == before)
     }
 
     /// Only for the simulator.
@@ -119,28 +142,37 @@ impl Identity {
             Shortcut::Remember => _ = proven(PROVEN_BY_A_WORLD),
             Shortcut::StandIn => STAND_INS_HOLD.store(true, Ordering::Relaxed),
         }
-        Self(self.0, Some(shortcut))
+        Self(self.0, Some(shortcut), self.2)
     }
 
     pub fn secret(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.0.secret
     }
 
     pub fn id(&self) -> PeerId {
-        PeerId(self.0.verifying_key().to_bytes())
+        self.lender().map_or_else(|| self.own_key(), |lender| lender.player)
     }
 
-    /// Signs `message`. The signature is good for no other `purpose`.
+    fn own_key(&self) -> PeerId {
+        PeerId(self.0.public.to_bytes())
+    }
+
+    /// Signs `message`. The signature is good for no other `purpose`. A borrower can only [attempt](Self::attempt) it.
     pub fn sign(&self, purpose: &str, message: &[u8]) -> Signature {
+        self.lender().map_or_else(|| self.sign_with_own_key(purpose, message), |lender| lender.sign(purpose, message))
+    }
+
+    /// The same, but a borrower signs with the lent key.
+    pub fn sign_with_own_key(&self, purpose: &str, message: &[u8]) -> Signature {
         report(SignatureWork::Made);
         let bound = bind(purpose, message);
         if self.1 == Some(Shortcut::StandIn) {
-            return self.id().stand_in(bound);
+            return self.own_key().stand_in(bound);
         }
         let signature = self.0.sign(&bound);
         let signature = Signature(*signature.r_bytes(), *signature.s_bytes());
         if self.1 == Some(Shortcut::Remember) {
-            let claim = self.id().claim(bound, &signature);
+            let claim = self.own_key().claim(bound, &signature);
             *place_of(claim) = Some(claim);
         }
         signature
@@ -155,7 +187,7 @@ impl Identity {
             return Some(PairKey(bind(purpose, pair.as_flattened())));
         }
         let other = VerifyingKey::from_bytes(&other.0).ok().filter(|it| !it.is_weak())?;
-        Some(PairKey(bind(purpose, other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).as_bytes())))
+        Some(PairKey(bind(purpose, other.to_montgomery().mul_clamped(self.0.scalar()).as_bytes())))
     }
 }
 

@@ -27,6 +27,7 @@ mod outbox;
 mod pacing;
 mod proposals;
 mod queue;
+mod receipt_senders;
 mod reservations;
 mod sessions;
 mod snapshots;

@@ -5,6 +5,7 @@ use link::{Condition, Health};
 use wire::{Blob, CellId, Contact, NamedPeer};
 
 use super::Peer;
+use super::visitor::may_come_from_a_door;
 use crate::cell::tree::ROOT;
 use crate::feed::WithReceipt;
 use crate::message::{
@@ -62,6 +63,8 @@ impl Peer {
                 }
                 link::Output::Message { from, head, body } => {
                     match admission::read(&mut self.env, &self.host, from, &head) {
+                        Some(message)
+                            if self.env.net.links.lent_key(from.id).is_some() && !may_come_from_a_door(&message) => {}
                         // Its answer is no longer than itself, so it takes no allowance. Every new acquaintance sends one.
                         Some(Message::Order(OrderTalk::Rank(rank))) if rank >= self.env.net.orders.rank() => {
                             self.dispatch(from, Message::Order(OrderTalk::Rank(rank)), body)
@@ -98,7 +101,7 @@ impl Peer {
                     self.host.on_peer(peer, health == Health::Up);
                 }
                 link::Output::Condition { peer, condition } => {
-                    if condition == Condition::Leaving {
+                    if condition.is_leaving() {
                         net.goodbye
                             .iter_mut()
                             .for_each(|goodbye| (goodbye.overlaps, goodbye.changed_at) = (true, net.now));
@@ -116,6 +119,7 @@ impl Peer {
                 link::Output::Restarted(peer) => {
                     self.env.feeds.on_restart(peer);
                     self.friends.on_restart(peer);
+                    self.doors.on_restart(net, peer);
                     self.successors.on_restart(peer);
                     net.lineages.on_restart(peer);
                     net.bundles.on_reset(peer);
@@ -177,6 +181,7 @@ impl Peer {
                 // Its last words would put it back into the table.
                 env.net.is_leaving(from.id).then(|| env.net.overlay.lost(from.id));
                 self.host_names.tell(&mut env.net, &from);
+                self.doors.greet(&mut env.net, &from);
                 elsewhere.inspect(|&cell| self.direct_newcomer(from, cell));
             }
             Message::Successor(talk) => self.successors.on_talk(&mut self.env, &self.host, from, talk),
@@ -194,6 +199,7 @@ impl Peer {
             Message::Answer(cell, Answer::Listed(is_listed)) => self.on_listed(cell, is_listed),
             Message::Answer(ROOT, Answer::Order(serial, answer)) => self.on_roots_order(from, serial, *answer),
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
+            Message::Doors(doors) => self.doors.on_told(env, from, doors),
             Message::Order(OrderTalk::Rank(rank)) => env.net.on_rank(&from, rank),
             Message::Order(OrderTalk::Latest(order)) => _ = env.take_order(*order),
             Message::Overview(talk) => self.on_overview_talk(from, talk),

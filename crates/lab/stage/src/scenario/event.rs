@@ -150,6 +150,8 @@ pub enum Pool {
     Oldest,
     /// The peer that makes the backups.
     Backup,
+    Doors,
+    Visitors,
     Region(String),
     Continent(String),
     Line(String),

@@ -1,0 +1,3 @@
+import { SEED, stepToWork } from "./stepping";
+
+postMessage(stepToWork(crypto.getRandomValues(new Uint8Array(SEED))));
