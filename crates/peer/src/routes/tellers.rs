@@ -36,9 +36,10 @@ impl Tellers {
         self.may_add(net, teller, named.filter(|it| !known.is_some_and(|known| known.names(it.id))))
     }
 
-    /// Charges for those of the `named` to whom there is no link.
+    /// Charges for those of the `named` with whom there is neither a link nor an exchange.
     pub fn may_add<'a>(&mut self, net: &Net, teller: PeerId, named: impl Iterator<Item = &'a Contact>) -> bool {
-        let count = named.filter(|it| it.id != net.me.id && net.links.contact(it.id).is_none()).count() as u32;
+        let is_stranger = |it: &&Contact| net.links.contact(it.id).or(net.contact_at_hand(it.id)).is_none();
+        let count = named.filter(is_stranger).count() as u32;
         if count == 0 {
             return true;
         }
