@@ -96,7 +96,8 @@ impl StateAhead {
 
 impl Ahead {
     fn is_of(&self, group: &Group) -> bool {
-        self.log.is_some() && self.log == group.hash_at(self.index)
+        // The log still knows some hashes from before its checkpoint, but not the entries that lead on from there.
+        self.index >= group.checkpoint().index && self.log.is_some() && self.log == group.hash_at(self.index)
     }
 }
 

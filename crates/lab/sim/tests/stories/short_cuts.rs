@@ -130,6 +130,29 @@ fn a_traveller_who_has_never_been_there_departs_on_the_receipts_of_a_cell_that_i
     assert!(sim.run_until(AT_ONCE, |sim| sim.cell_of(traveller) == Some(to)));
 }
 
+/// The state that a busy cell keeps ahead used to skip the entries before a new checkpoint, so nobody would sign what it foresaw (721).
+#[test]
+fn a_busy_cells_voters_sign_each_delivery_at_once_however_many_checkpoints_lie_between() {
+    let mut sim = Sim::story("peers.online = 12\nworld.cells_per_peer = 0.5\nworld.cell_kb = 20");
+    sim.run_for(secs(20));
+    let Journey { traveller, from, to, .. } = sim.journey();
+    for player in sim.all_but(&[]) {
+        if sim.cell_of(player) != Some(from) {
+            sim.travel(player, from);
+        }
+    }
+    for lines in (5..=60).step_by(5) {
+        for _ in 0..lines {
+            sim.send(traveller, rules::Action::Say { text: "ahoy".into() });
+            sim.run_for(Duration::from_millis(300));
+        }
+        sim.send(traveller, rules::Action::Sail { cell: to });
+        assert!(sim.run_until(secs(1), |sim| sim.cell_of(traveller) == Some(to)), "after {lines} lines");
+        sim.travel(traveller, from);
+    }
+    sim.assert_promises_kept();
+}
+
 #[test]
 fn a_newcomers_first_cell_finds_its_home_before_it_is_admitted() {
     let (mut sim, Journey { traveller: inviter, from, .. }) = first_journey();
