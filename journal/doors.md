@@ -26,13 +26,26 @@ invite's UDP addresses, which had to fail first. Now a session through the door 
 | Many players in the door's one peer | Shared sessions and replicas, so it is the cheapest when visitors stand together. | Every message of a player names its sender by the session. All of them, and every limit by sender, would change. |
 | The peer in the page, as WebAssembly | The door could not act for the visitor at all. | Megabytes to load, a whole replica on a phone's battery, and several times the traffic. A locked phone stops it. |
 
-Only the first was built.
+Only the first was built, and it was cheap enough. `cargo bench -p driftmoor --bench door`, run once, in the optimised `dev` profile, with the machine at a load of about 100 on 32 cores:
+
+| 250 visitors at one door, three to an island, one action a second each | |
+| --- | --- |
+| The door's processor, its own hosting included | 0.61 cores, so 413 visitors a core. 250 were asked for. It is plain HTTP, so TLS is not counted. |
+| The door's memory | 187 MB |
+| Replies to one visitor, as JSON | 2.8 MB an hour |
+| An action is saved | p50 36 ms, p99 259 ms; none of 7,495 failed |
+| A first login, admission included | p50 1.5 s, p99 3.1 s |
+
+Visitors in one crowd, where each has its own copy of the events, were not measured.
 
 **Wrong guesses:**
 
 - That leaving a visitor out of the overlay's joins would keep it out of routing tables. Showing its standing put it there too.
 - That two doors could tell each other of themselves as soon as they met. Each was not yet admitted, so neither knew whether to trust the other, and pages
   had no third door to turn to. They now speak once both standings are shown.
+- That saying it has no uplink to spare would keep a visitor from being asked for help. In the lab's first run a door took itself for hidden, and named another door's visitor
+  as its rendezvous peer. Trials could choose a peer without UDP as their caller, and counted such peers as kept out by a router. `Link::can_help` now leaves out both kinds.
+- That the page could call other doors. The door's content security policy was added to the owner's page's, and browsers obey both. Only a real browser showed it.
 
 ## The key
 
@@ -55,3 +68,18 @@ A guarded world asks about 65,000 tries of a key. Measured in Chromium on one co
 The first two were built, and the first test in a browser timed out on them. Excusing visitors from the work would have let anybody make free keys, and letting
 the door do it would have given it the key. A stepped key is a seed and a count, so `wire::SigningKey` reads those too, and it can move to an installed peer.
 Anybody could always step like this, so the work was never dearer than that for somebody who wanted many keys.
+
+## Still open
+
+- **760.** In a simulated world of 40 where a fifth have no UDP, one of three doors was paused. Visitors were at the next door after 2.6 to 3.4 s, and in play
+  0.3 to 4.1 s after that. Where the rest of the time goes was not traced. A guess: the new peer's lookups wait on the paused door and on the hosts that it carried, which
+  the door knows to be down. A door could hand over its own route to the cell.
+- **761.** Hosts answer a key on its newest session. So the peer at the earlier door keeps its sessions and hears nothing, not even that it is fenced. Ending its sessions
+  would make it dial again, and take the answers from the new one until it knew. The page is marked stale, and names both possible causes.
+- **762.** In the benchmark's one run, when the door of all 250 was paused, at least one visitor's action ended as `unknown`, and the benchmark stopped there. It now counts those.
+  The cause was not traced: the machine was overloaded, and a door whose threads are late refuses visitors.
+
+## Not done
+
+- The live lab refuses doors, and `everybody.toml` has not been run at any size. The one run of the lab is 760's: for visitors `seen_ms` had a p50 of 122, for peers without UDP 141, and for others 95.
+- The fuzzer's target `door` has had 147,714 blind mutations of its seeds, with no panic, and no run that was guided by coverage.

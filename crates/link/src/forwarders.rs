@@ -63,7 +63,7 @@ impl Link {
     }
 
     fn may_forward(&self, now: Time) -> bool {
-        self.reach() == Reach::Open && self.is_known() && self.is_at_hand(now) && !self.is_strained()
+        self.reach() == Reach::Open && self.is_known() && self.can_help(now) && !self.is_strained()
     }
 }
 

@@ -134,7 +134,7 @@ impl Links {
         let has_routers = self.outside.reach.is_hidden() || target.is_hidden();
         let mut lots = Vec::new();
         for (other, link) in self.table.iter() {
-            let is_fit = other != slot && link.is_at_hand(now) && target.forwarder != Some(link.id());
+            let is_fit = other != slot && link.can_help(now) && target.forwarder != Some(link.id());
             if is_fit && !inquiry.is_some_and(|inquiry| inquiry.has_asked(link.id())) {
                 let odds: u64 = match inquiry {
                     // It need not dial.

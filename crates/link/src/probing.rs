@@ -203,7 +203,7 @@ impl Links {
             return self.probing.wake = now + LONGEST_GAP / 4;
         }
         let rank = |link: &Link| (!link.is_partner(), link.is_strained());
-        let fit = self.table.iter().filter(|(_, link)| link.is_at_hand(now));
+        let fit = self.table.iter().filter(|(_, link)| link.can_help(now));
         let mut fit: Vec<_> = fit.map(|(_, link)| (rank(link), link.id())).collect();
         self.rng.shuffle(&mut fit);
         fit.sort_by_key(|&(rank, _)| rank);

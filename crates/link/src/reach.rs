@@ -233,7 +233,7 @@ impl Links {
         let rank = |link: &Link| {
             (!outside.is_telling(link.contact.addr), Some(link.id()) == last, link.is_partner(), self.rng.u32(..))
         };
-        let is_fit = |link: &Link| link.is_at_hand(now) && link.is_known();
+        let is_fit = |link: &Link| link.can_help(now) && link.is_known();
         let Some(helper) = self.table.best(is_fit, rank) else {
             (self.outside.wake, self.outside.gap) =
                 (now + self.outside.gap.min(STEP), (2 * self.outside.gap).min(STEP));
@@ -252,7 +252,10 @@ impl Links {
         let Some(own) = addr.map(|addr| addr.ip()) else { return false };
         let symmetric = self.table.iter().map(|(_, link)| link).filter(|link| {
             let ip = link.contact.addr.ip();
-            let is_outside = ip != own && ip.is_ipv4() == own.is_ipv4() && is_local(ip) == is_local(own);
+            let is_outside = !wire::is_carried(link.contact.addr)
+                && ip != own
+                && ip.is_ipv4() == own.is_ipv4()
+                && is_local(ip) == is_local(own);
             link.reach() == Reach::Symmetric && !link.is_doubted() && !link.is_cold(now) && is_outside
         });
         let (let_in, kept_out): (Vec<_>, Vec<_>) = symmetric.partition(|link| link.is_direct());
@@ -294,7 +297,7 @@ impl Links {
         match trial {
             Trial::Ask(known) if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH) => {
                 let is_fit = |link: &Link| {
-                    link.id() != from.id && link.is_at_hand(now) && link.contact.addr.is_ipv4() == from.addr.is_ipv4()
+                    link.id() != from.id && link.can_help(now) && link.contact.addr.is_ipv4() == from.addr.is_ipv4()
                 };
                 let caller = self.table.best(is_fit, |link| (known.may_include(link.id()), self.rng.u32(..)));
                 self.say(now, slot, Trial::Seen { at: from.addr, caller: caller.map(|it| self.table[it].id()) });

@@ -5,12 +5,20 @@ use std::time::Duration;
 use wire::{Lane, Loan, PeerId, Time};
 
 use crate::frame::Frame;
+use crate::link::Link;
 use crate::{Class, Links, Vitals};
 
 impl Vitals {
     /// Of a peer whose traffic takes a door's line, so that nobody makes it a relay or a forwarder.
     pub(crate) fn with_nothing_to_spare(self) -> Self {
         Self { uplink_kbit: self.uplink_kbit.max(1_000), spare_kbit: 0, ..self }
+    }
+}
+
+impl Link {
+    /// It is at hand, and on a line of its own. What a door carries can neither forward, nor call a stranger, nor say where we are.
+    pub fn can_help(&self, now: Time) -> bool {
+        self.is_at_hand(now) && self.lent_key.is_none() && !wire::is_carried(self.contact.addr)
     }
 }
 

@@ -56,10 +56,12 @@ async fn main() {
     kill_process(door, Signal::STOP).unwrap();
     let paused = Instant::now();
     let goes_on = async |(client, _): &(Client, _)| {
-        world::save(client, Action::Say { text: "here".into() }).await;
-        paused.elapsed()
+        let outcome = client.act(Action::Say { text: "here".into() }).await;
+        matches!(outcome, Outcome::Saved { .. }).then(|| paused.elapsed())
     };
-    report("saved after its door was paused", join_all(visitors.iter().map(goes_on)).await.into_iter());
+    let times = Vec::from_iter(join_all(visitors.iter().map(goes_on)).await.into_iter().flatten());
+    println!("{} actions refused or unknown after the door was paused", visitors.len() - times.len());
+    report("saved after the door was paused", times.into_iter());
 }
 
 async fn arrive(link: &Invite, number: u32, islands: u32) -> (Client, Duration) {

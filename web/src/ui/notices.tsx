@@ -11,7 +11,10 @@ import type { Props } from "./parts";
 import { awaited, useStatus } from "./status";
 import { SuccessorNotice } from "./successors";
 
-const NO_PEER = document.body.classList.contains("visiting")
+const IS_VISITING = document.body.classList.contains("visiting");
+/** A visitor's door cannot tell the two apart: known issue 761. */
+const UNHEARD = "Its hosts do not answer, or you are playing on another device. Reload the page to play here.";
+const NO_PEER = IS_VISITING
   ? "Your door is not answering. This page carries on by itself, through another door if there is one."
   : "Your own peer is not answering. This page carries on by itself once the peer is running again.";
 const WAY_IN = "Each start has a new address: press Play in the launcher, or open the one that your peer printed.";
@@ -60,7 +63,11 @@ function notice(
     return { tone: "warning", title: "Stopped", words: `${sentence(client.trouble)} Reload the page.` };
   if (!client.connected) return { tone: "warning", title: "Stale", words: NO_PEER };
   if (friends && (scene.stale || waiting))
-    return { tone: "warning", title: "Stale", words: `This is the island as it was last seen. ${friends}` };
+    return {
+      tone: "warning",
+      title: "Stale",
+      words: `This is the island as it was last seen. ${IS_VISITING ? UNHEARD : friends}`,
+    };
   if (waiting && (typeof waiting === "string" || "not_admitted" in waiting))
     return { tone: "warning", title: "Not in play", words: waitingFor(waiting) };
   if (waiting)

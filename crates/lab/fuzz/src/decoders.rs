@@ -17,7 +17,6 @@ pub fn message(input: &[u8]) {
 pub fn json(input: &[u8]) {
     let _ = serde_json::from_slice::<Request>(input);
     let _ = serde_json::from_slice::<Reply>(input);
-    let _ = serde_json::from_slice::<protocol::visit::ToDoor>(input);
 }
 
 pub fn jsons() -> Vec<Vec<u8>> {

@@ -10,6 +10,7 @@
 
 pub mod corpus;
 mod decoders;
+mod door;
 mod files;
 pub mod kinds;
 mod links;
@@ -45,6 +46,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "message", run: decoders::message, seeds: peers::messages, max_len: 2048 },
     Target { name: "peer", run: peers::run, seeds: peers::seeds, max_len: peers::MAX_TAPE },
     Target { name: "json", run: decoders::json, seeds: decoders::jsons, max_len: 2048 },
+    Target { name: "door", run: door::run, seeds: door::seeds, max_len: 2048 },
     Target { name: "invite", run: decoders::invite, seeds: decoders::invites, max_len: 512 },
     Target { name: "config", run: decoders::config, seeds: decoders::configs, max_len: 256 },
     Target { name: "small-files", run: files::small, seeds: files::small_seeds, max_len: 1024 },
