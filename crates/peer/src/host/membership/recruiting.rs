@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use group::{Change, Group, Member, Standing};
-use link::Condition;
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, MemberId, PeerId, Provider, Tick, Time};
 
@@ -450,6 +449,10 @@ impl Recruiter {
                     self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
                     return Time::NEVER;
                 }
+                // A newcomer hurries the search, and so does the tour. A timer for each cell would keep the peer from resting.
+                if net.links.is_idle() {
+                    return Time::NEVER;
+                }
             }
             Search::Polling { willing, .. } => {
                 let mut willing = std::mem::take(willing);
@@ -537,7 +540,7 @@ impl Recruiter {
             }
             let lost = net.standing(recruit.contact.id) == Standing::Down
                 || net.is_unfit(recruit.contact.id)
-                || net.vitals(recruit.contact.id).condition == Condition::Leaving
+                || net.vitals(recruit.contact.id).condition.is_leaving()
                 || now - recruit.heard >= RECRUIT_SILENCE + net.slowness_of(recruit.contact.id)
                 || now - recruit.since >= RECRUIT_PATIENCE;
             if lost {

@@ -56,7 +56,7 @@ impl Replica {
             }
             FeedTalk::Notify(epoch, index, share, incarnations) => {
                 owed.entries.drain(..(owed.entries.len() + 1).saturating_sub(MAX_OWED));
-                owed.entries.push(Notice { epoch, index, share, incarnations: incarnations.0 });
+                owed.entries.push(Notice { epoch, index, share, incarnations });
             }
             _ => {}
         }
@@ -94,7 +94,7 @@ impl Replica {
         } else if let Some(coordinator) = self.awake.as_mut().and_then(|it| it.coordinator.as_mut())
             && let Some(place) = self.group.config().voters().position(|voter| voter.contact.id == to.id)
         {
-            coordinator.notify_with(net, (to, place as u8), message);
+            coordinator.notify_with(net, &self.group, (to, place as u8), message);
         }
     }
 }
