@@ -168,7 +168,7 @@ pub struct Transport {
     peers: Map<PeerId, SmallVec<[SessionId; MAX_PER_PEER]>>,
     timers: BTreeSet<(Time, SessionId)>,
     sweep_at: Time,
-    /// When the last such handshake with each peer began.
+    /// When the last such handshake with each peer began, or a datagram without a session left for it.
     holes: Map<PeerId, Time>,
     /// When a forwarder last said that it is in touch with each of those whom we are calling. It outlasts a dial.
     introduced: Map<PeerId, Time>,

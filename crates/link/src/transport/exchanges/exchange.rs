@@ -34,7 +34,7 @@ const SLACK: Duration = Duration::from_millis(60);
 pub enum Way {
     Direct(SocketAddr),
     /// In envelopes, to the other's rendezvous peer.
-    Through(SocketAddr),
+    Through(PeerId, SocketAddr),
     /// On our session with our own rendezvous peer, which has issued the token for that address.
     Back(PeerId, SocketAddr, Token),
 }

@@ -105,7 +105,7 @@ impl Exchanges {
 
     /// Whether much has been said to a peer by way of its rendezvous peer. A session would find the direct way.
     pub fn is_long_detour(&self, peer: PeerId) -> bool {
-        self.proven(peer).is_some_and(|it| matches!(it.way, Way::Through(_)) && it.datagrams_sent() >= LONG)
+        self.proven(peer).is_some_and(|it| matches!(it.way, Way::Through(..)) && it.datagrams_sent() >= LONG)
     }
 
     pub fn round_trip(&self, peer: PeerId) -> Option<Duration> {
@@ -177,7 +177,7 @@ impl Transport {
             return None;
         }
         let (way, trips) = match to.via.filter(|via| via.id != to.id) {
-            Some(via) => (Way::Through(self.orient(via.contact()).addr), 3),
+            Some(via) => (Way::Through(via.id, self.orient(via.contact()).addr), 3),
             None => (Way::Direct(to.addr), 2),
         };
         let (token, guess) = (self.credentials.draw_token(), self.exchanges.usual_round_trip * trips);
@@ -229,8 +229,12 @@ impl Transport {
         }
         for datagram in flight.datagrams {
             match way {
-                Way::Direct(addr) => _ = self.emit(now, Some(class), addr, datagram),
-                Way::Through(addr) => {
+                Way::Direct(addr) => {
+                    self.holes.insert(to, now);
+                    self.emit(now, Some(class), addr, datagram);
+                }
+                Way::Through(via, addr) => {
+                    self.holes.insert(via, now);
                     let receiver = self.credentials.mask(id, true, to.0);
                     self.emit(now, Some(class), addr, Envelope { exchange: id, receiver, datagram: &datagram }.write());
                 }
@@ -329,7 +333,7 @@ impl Transport {
         let id = header.exchange;
         let peer = PeerId(self.credentials.mask(id, false, header.sender.filter(|_| header.is_from_opener)?));
         let (addr, path) = match came {
-            Way::Direct(addr) | Way::Through(addr) => (addr, Path::Direct(addr)),
+            Way::Direct(addr) | Way::Through(_, addr) => (addr, Path::Direct(addr)),
             Way::Back(via, addr, _) => (addr, Path::Via(via)),
         };
         let is_welcome = self.credentials.knows(id)
