@@ -1,6 +1,6 @@
 # Avatars from afar: joins and sails among strangers
 
-**The code of this entry, `98492717` to `fb170d9c`, [was taken out again](second-rung.md#what-was-taken-out).**
+**The code of this entry, `98492717` to `fb170d9c`, [was taken out again](second-rung.md#what-was-taken-out).** [A part has come back](sessionless.md#joins).
 
 ## The problem
 
