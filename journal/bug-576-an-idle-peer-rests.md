@@ -10,6 +10,7 @@
 | In a world too small to fill a group, each cell looked for a recruit every 8 s. | An idle peer that knows no outsider sets no timer for that. |
 
 On real peers, one wrote nothing in a minute, and each of three used 0.6 GB a month, both ways together. The stories are in `idle`.
+With 10,000 empty cells each of three took 0.10 to 0.11% of a core, over 15 s, in a development build on a busy machine. The target is 0.1%. A release build was not timed, nor were the bytes of that world counted.
 
 **The price.** After a crash, an idle peer's record of when friends were last seen, and of how long it ran, may be a day old.
 

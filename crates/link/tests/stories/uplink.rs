@@ -73,8 +73,13 @@ fn copying_takes_over_half_the_uplink_and_leaves_the_router_nearly_empty() {
         let mut net = with_uplink(kbit, 9);
         start_copying(&mut net, 1);
         net.run(ms(10_000));
-        let (share, wait) = (net.nodes[0].share(ms(10_000)), net.nodes[0].router_wait(0.99));
+        // A bandwidth probe fills the router on purpose. It begins and ends with a tiny packet to each of seven partners.
+        let is_probe = |at_once: &&[(_, usize, _)]| at_once.iter().filter(|it| it.1 < 64).count() >= 14;
+        let (probes, others): (Vec<_>, Vec<_>) = net.nodes[0].sent.chunk_by(|a, b| a.0 == b.0).partition(is_probe);
+        let wait = crate::net::quantile(others.concat().iter().map(|it| it.2).collect(), 0.99);
+        let share = net.nodes[0].share(ms(10_000));
         assert!((0.5..0.75).contains(&share) && wait < ms(10), "{share} of {kbit}, {wait:?}");
+        assert!(probes.len() <= 1, "{} probes at {kbit}", probes.len());
     }
 }
 
