@@ -47,6 +47,9 @@ const OPENING: Duration = Duration::from_micros(600);
 const OPENINGS_CREDIT: Duration = Duration::from_secs(1);
 /// More datagrams than one crossing takes of a voter.
 const LONG: u16 = 4;
+/// When so many that we have opened fail in a row, the fault is on our side: a narrow or blocked path, a key that is only lent, or
+/// congestion. Sessions cope with those, so for a while none is opened.
+const HOPELESS: (u8, Duration) = (8, Duration::from_secs(30));
 /// A rendezvous peer drops what would wait longer than its sender does.
 const LONGEST_WAIT: Duration = quic::INITIAL_RTT.saturating_mul(2);
 
@@ -69,6 +72,8 @@ pub struct Exchanges {
     current: Map<PeerId, SessionId>,
     timers: BTreeSet<(Time, SessionId)>,
     openings: Bucket,
+    failed_in_a_row: u8,
+    paused_until: Time,
     pub news: Vec<News>,
     pub own: Introduction,
     /// To a stranger.
@@ -100,7 +105,7 @@ impl Exchanges {
 
     /// Whether much has been said to a peer by way of its rendezvous peer. A session would find the direct way.
     pub fn is_long_detour(&self, peer: PeerId) -> bool {
-        self.proven(peer).is_some_and(|it| matches!(it.way, Way::Through(_)) && it.datagrams_sent() >= LONG)
+        self.proven(peer).is_some_and(|it| matches!(it.way, Way::Through(..)) && it.datagrams_sent() >= LONG)
     }
 
     pub fn round_trip(&self, peer: PeerId) -> Option<Duration> {
@@ -115,6 +120,13 @@ impl Exchanges {
     pub fn sightings(&self) -> impl Iterator<Item = (Option<Location>, Time, Duration)> {
         let asked = self.all.values().filter(|it| it.is_opener && matches!(it.way, Way::Direct(_)));
         asked.filter_map(|it| Some((it.vitals?.location, it.began, it.round_trip?)))
+    }
+
+    fn count_failure(&mut self, now: Time) {
+        self.failed_in_a_row += 1;
+        if self.failed_in_a_row == HOPELESS.0 {
+            (self.failed_in_a_row, self.paused_until) = (0, now + HOPELESS.1);
+        }
     }
 
     pub fn forget_the_idle(&mut self, now: Time) {
@@ -135,6 +147,7 @@ impl Transport {
             Some(it) => it.has_room_for(len) && session.is_none_or(|ours| !ours.is_open() || ours.heard < it.began),
             None => {
                 let has_room = len <= LONGEST_MESSAGE && self.exchanges.all.len() < MAX_EXCHANGES;
+                let may_open = may_open && now >= self.exchanges.paused_until;
                 may_open && has_room && session.is_none() && to.via.is_none_or(|via| via.id != self.me)
             }
         }
@@ -164,7 +177,7 @@ impl Transport {
             return None;
         }
         let (way, trips) = match to.via.filter(|via| via.id != to.id) {
-            Some(via) => (Way::Through(self.orient(via.contact()).addr), 3),
+            Some(via) => (Way::Through(via.id, self.orient(via.contact()).addr), 3),
             None => (Way::Direct(to.addr), 2),
         };
         let (token, guess) = (self.credentials.draw_token(), self.exchanges.usual_round_trip * trips);
@@ -196,6 +209,9 @@ impl Transport {
         while let Some(&(_, id)) = self.exchanges.timers.first().filter(|(at, _)| *at <= now) {
             let exchange = self.exchanges.all.get_mut(&id).expect("an exchange is kept while it has a timer");
             let (peer, undelivered) = (exchange.peer, exchange.time_out());
+            if exchange.has_failed && !exchange.is_proven {
+                self.exchanges.count_failure(now);
+            }
             self.exchanges.news.extend(undelivered.into_iter().map(|errand| News::Undelivered(peer, errand)));
             self.settle_exchange(now, id);
         }
@@ -213,8 +229,12 @@ impl Transport {
         }
         for datagram in flight.datagrams {
             match way {
-                Way::Direct(addr) => _ = self.emit(now, Some(class), addr, datagram),
-                Way::Through(addr) => {
+                Way::Direct(addr) => {
+                    self.holes.insert(to, now);
+                    self.emit(now, Some(class), addr, datagram);
+                }
+                Way::Through(via, addr) => {
+                    self.holes.insert(via, now);
                     let receiver = self.credentials.mask(id, true, to.0);
                     self.emit(now, Some(class), addr, Envelope { exchange: id, receiver, datagram: &datagram }.write());
                 }
@@ -295,6 +315,9 @@ impl Transport {
             self.exchanges.current.insert(from.id, id);
             news.push(News::Proven(from));
         }
+        if exchange.is_proven && !was_proven && exchange.is_opener {
+            (self.exchanges.failed_in_a_row, self.exchanges.paused_until) = (0, now);
+        }
         for head in messages.into_iter().flatten() {
             news.push(if exchange.is_proven {
                 News::Message(from, head)
@@ -310,7 +333,7 @@ impl Transport {
         let id = header.exchange;
         let peer = PeerId(self.credentials.mask(id, false, header.sender.filter(|_| header.is_from_opener)?));
         let (addr, path) = match came {
-            Way::Direct(addr) | Way::Through(addr) => (addr, Path::Direct(addr)),
+            Way::Direct(addr) | Way::Through(_, addr) => (addr, Path::Direct(addr)),
             Way::Back(via, addr, _) => (addr, Path::Via(via)),
         };
         let is_welcome = self.credentials.knows(id)
