@@ -360,8 +360,9 @@ async fn nobody_is_called_expelled_while_the_cell_of_its_other_invite_is_silent(
     world.kill(&[0, 1, 3, moved]).await;
     kill_process(world.pid(2), Signal::CONT).unwrap();
     let ran = world.cli(2, &["expel", &key, "--yes"]).await;
-    assert!(!ran.out.contains("Expelled") && ran.out.contains("Not all invites could be checked"), "{ran:?}");
-    assert!(ran.code == 0 && ran.out.contains("is closed"), "{ran:?}");
+    let said = Vec::from_iter(ran.out.split_whitespace().chain(ran.err.split_whitespace())).join(" ");
+    assert!(!said.contains("Expelled") && said.contains("Not all invites could be checked"), "{ran:?}");
+    assert!(ran.code == 1 && said.contains("is closed") && said.contains("That is not confirmed"), "{ran:?}");
 }
 
 #[tokio::test]

@@ -17,9 +17,17 @@ use crate::pretenders::{seatless_guest, tell};
 use crate::small_worlds::world_of;
 use crate::telling::{Telling, is_saved, secs};
 
+/// A player's cell may still go to a better placed coordinator in its first half minute.
+fn with_a_settled_coordinator() -> (Sim, PeerNo, CellId, PeerNo) {
+    let (mut sim, ..) = at_play();
+    sim.run_for(secs(20));
+    let (player, cell, coordinator) = sim.guest();
+    (sim, player, cell, coordinator)
+}
+
 /// Three of the cell's five voters run, and nobody can be recruited. Returns a player and the coordinator.
 fn with_a_needed_coordinator() -> (Sim, PeerNo, PeerNo) {
-    let (mut sim, player, cell, coordinator) = at_play();
+    let (mut sim, player, cell, coordinator) = with_a_settled_coordinator();
     drop_where(&mut sim, |_, _, kind| kind == "Message Seat");
     for _ in 0..2 {
         let majority = sim.majority_of(cell, &[player, coordinator]);
@@ -35,7 +43,7 @@ fn with_a_needed_coordinator() -> (Sim, PeerNo, PeerNo) {
 #[test]
 #[should_panic(expected = "known issue K57: followers check no quota")]
 fn a_coordinator_cannot_give_its_own_guests_the_majority() {
-    let (mut sim, _, cell, liar) = at_play();
+    let (mut sim, _, cell, liar) = with_a_settled_coordinator();
     let own = Vec::from_iter((0..4).map(|_| sim.join(liar)).chain([liar]));
     sim.run_for(secs(20));
     let has_majority = |sim: &mut Sim| {
