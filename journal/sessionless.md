@@ -84,6 +84,16 @@ Both runs of 10,000 ended a second after their last crossings, and each reported
 The crossings' tail was bug 721. Each of those two runs also reported one violation, whose kind was not kept. A transfer that 721 held up beyond the five seconds of settling would fit, and a rerun of a slightly later build had none.
 The median crossing is 20 to 30 ms slower, which was not traced. An exchange with a hidden peer goes round by its rendezvous peer, and that may be it.
 
+### Among 40,000 real peers
+
+A rush of 900 in 30 s failed there, with the same build: 5.8% of all crossings were refused. A strong peer coordinated after 18 s, and then held only 130 to 190 sessions for 46 s.
+Two of the first voters had their 2 Mbit/s full for 70 s, and the former coordinator took 60 to 170 handshakes a second.
+
+The cause is known only by reading. Every sailor's lookup, and its source's, ends at the same few peers near the key, whoever coordinates. Their answers of 1 to 2 KB fill such a line.
+Once an acknowledgment is 0.4 s late, **the fallback turns each question into a dial,** and that keeps the line full. A host that is backed up also ignores doubting questions, so few hear of the successor.
+
+A mend would have three parts. A question falls back only if nobody else answers either. A host that is backed up acknowledges in the first lane, and names only the coordinator. And lookups spread over the nearest peers.
+
 ## Who gets all the calls
 
 In the world of 10,000, dials fell from 1.55 million to 0.50. The busiest dozen peers were dialled 700 to 1,200 times before, and 600 to 1,100 after. Eleven with 3,800 sessions, as on [the second rung](second-rung.md#the-crowd), did not show again.
@@ -126,4 +136,4 @@ A call that went through that peer without a session would save a round trip the
 - A weak coordinator answers late, so sources fall back to a dial and a scout just when that does most harm.
 - A call could go through a rendezvous peer without a session with it.
 - The coordinator still answers the player's and the source's question about its cell. Neighbours, and players around a border, still dial ahead.
-- No real process has used an exchange in a large world, and the fuzzer has no seeds for their contents.
+- The fuzzer has no seeds for the contents of an exchange.
