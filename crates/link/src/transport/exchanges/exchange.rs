@@ -96,7 +96,8 @@ pub struct Exchange {
     first_guess: Duration,
 
     serial: u16,
-    spares: Vec<Errand>,
+    /// Each with when it was queued.
+    spares: Vec<(Errand, Time)>,
     outbox: VecDeque<Unacknowledged>,
     /// The numbers of the first piece in the outbox, of the first that is unacknowledged, of the next to go, and of the next to come.
     base: u8,
@@ -173,7 +174,7 @@ impl Exchange {
     pub fn queue(&mut self, now: Time, errand: Errand) {
         let draws_no_answer = errand.answer_len.is_none_or(|len| len == 0);
         if errand.is_spare && draws_no_answer && errand.head.len() <= LONGEST_PIECE && self.may_send(&errand) {
-            self.spares.extend((self.spares.len() < MAX_SPARES).then_some(errand));
+            self.spares.extend((self.spares.len() < MAX_SPARES).then_some((errand, now)));
         } else if self.outbox.iter().all(|it| it.errand.head != errand.head) {
             self.end += errand.head.len().div_ceil(LONGEST_PIECE) as u8;
             self.outbox.push_back(Unacknowledged { errand, since: now });
@@ -199,7 +200,7 @@ impl Exchange {
         };
         // Pieces go in order, so all take the lane of the most urgent.
         let class = self.unsent().next().filter(goes).and_then(|_| self.unsent().map(|(it, _)| it.errand.class).min());
-        let lanes = [class, self.spares.first().map(|it| it.class), self.owes_answer.then_some(Class::Event)];
+        let lanes = [class, self.spares.first().map(|(it, _)| it.class), self.owes_answer.then_some(Class::Event)];
         let is_spent = self.serial >= MAX_SERIAL;
         lanes.into_iter().flatten().filter(move |_| !is_spent)
     }
@@ -238,9 +239,10 @@ impl Exchange {
             flight.dequeued.extend(piece.ends_message.then_some((message.errand.class, message.since)));
             contents.pieces.push(piece);
         }
-        for spare in std::mem::take(&mut self.spares) {
+        for (spare, since) in std::mem::take(&mut self.spares) {
             if len + PIECE_OVERHEAD + spare.head.len() <= self.room() {
                 len += PIECE_OVERHEAD + spare.head.len();
+                flight.dequeued.push((spare.class, since));
                 contents.spares.push(spare.head);
             }
         }
