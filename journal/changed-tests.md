@@ -1133,3 +1133,10 @@ No second reader yet.
 
 - `uplink::copying_takes_over_half_the_uplink_and_leaves_the_router_nearly_empty` allowed 13 of 1,350 datagrams to wait 10 ms at 2 Mbit/s, and 14 did. All 14 were of one bandwidth probe, which fills the router on purpose, and whose length follows the noise.
   The story now leaves a probe's own datagrams out of that figure, and demands that there is at most one probe. Its seeds and limits are the same. A single long probe would have failed it before, and now would not.
+
+## Three liars' scenes, and an unconfirmed expulsion
+
+No second reader yet.
+
+- Three expected failures of `unguarded` (K57, K60, K61) took the coordinator of the tenth second, which the new score replaces in the thirteenth. They now take that of the thirtieth. What they demand is the same.
+- `invitations::nobody_is_called_expelled_while_the_cell_of_its_other_invite_is_silent` expected exit code 0, which was the bug. It now demands 1, and the words that say why.

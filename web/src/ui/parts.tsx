@@ -87,6 +87,8 @@ export function useDraft({ drafts }: Game, field: string, bytes: number) {
   const submit = (save: (text: string) => Promise<boolean>) => (event: SubmitEvent) => {
     event.preventDefault();
     void drafts.send(field, save);
+    // At once, since the next key may come before the redraw.
+    if (ref.current) ref.current.value = drafts.get(field);
     ref.current?.focus();
     redraw({});
   };
