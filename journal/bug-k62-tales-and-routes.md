@@ -15,7 +15,7 @@
 ## What is left
 
 - **Routes.** One voter can name a huge epoch, which no true word outdoes. A route that changed only on a certificate would end that, at a chain of signatures for each peer and change. So a fix is possible, and was not built.
-  `so_it_does_if_that_is_its_home_and_the_liar_votes_there_too` is expected to fail. Two lies with which we tried to hold up a crossing did not.
+  `so_it_does_if_that_is_its_home_or_its_own_cell_and_the_liar_votes_there_too` is expected to fail. Two lies with which we tried to hold up a crossing did not.
 - **Elections.** A voter that says that it misses the coordinator is like one that does, and the one that a majority needs must be heard.
 - **Twins.** A member must believe one fellow about a later disk, since that may be the only one who has met it. A signature on each incarnation would stop made-up ones, but not from an earlier release.
 - **Copying.** Holders who do not answer are like holders who have left.
