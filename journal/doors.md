@@ -69,6 +69,14 @@ The first two were built, and the first test in a browser timed out on them. Exc
 the door do it would have given it the key. A stepped key is a seed and a count, so `wire::SigningKey` reads those too, and it can move to an installed peer.
 Anybody could always step like this, so the work was never dearer than that for somebody who wanted many keys.
 
+## Found by the outside check
+
+- **780.** The visitor's peer at an earlier door said goodbye on its links. Hosts then kept the link for the leaver, as they do for an installed twin that has votes to hand on, and went on
+  sending into its session until that was idle: 22 s. A visitor's peer now says goodbye only to its cell. A door with altered code can still do it, until its loan lapses.
+  By reading, the same stall can meet whoever plays on while an installed twin quits. That was neither tried nor changed.
+- **781.** A peer of a small world stored all whom it had met as contacts, visitors too, and put them into its routing table when it restarted. Births then waited for them as founders.
+  They are now left out of what is stored and of the founders, and a key that is heard under a loan leaves the table.
+
 ## Still open
 
 - **760.** In a simulated world of 40 where a fifth have no UDP, one of three doors was paused. Visitors were at the next door after 2.6 to 3.4 s, and in play

@@ -234,7 +234,10 @@ impl Peer {
             Input::Leave if self.course == Course::Running => {
                 self.course = Course::Leaving;
                 net.goodbye = Some(Goodbye::new(now, self.host.has_a_leaving_partner(net)));
-                net.links.say_goodbye(now);
+                // A visitor has no votes to hand on, and its player may be at another door by now.
+                if self.visitor.is_none() {
+                    net.links.say_goodbye(now);
+                }
                 self.host.call_the_absent(net);
                 self.remember(true);
                 self.player.say_goodbye(&mut self.env);

@@ -39,7 +39,7 @@ impl Peer {
         let net = &mut self.env.net;
         match net.lineages.is_admitted(from.id) {
             true if net.links.state(from.id).1.is_leaving() => {}
-            true if net.links.lent_key(from.id).is_some() => {}
+            true if net.links.lent_key(from.id).is_some() => net.overlay.remove(from.id),
             true => net.overlay.heard(net.now, from),
             false => admission::shut_out(net, from.id),
         }

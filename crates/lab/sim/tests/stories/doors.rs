@@ -204,6 +204,40 @@ fn a_page_that_stays_open_is_told_that_its_player_has_come_in_by_another_door() 
 }
 
 #[test]
+fn the_goodbye_at_an_earlier_door_does_not_hold_up_the_visitor_at_the_next() {
+    for pause_ms in [0, 700, 3000] {
+        let mut world = world(2);
+        let old = visitor(&mut world, DOORS[0]);
+        time_to_play(&mut world, old);
+        let new = moved_to(&mut world, old, DOORS[1]);
+        time_to_play(&mut world, new);
+        world.run_for(Duration::from_millis(pause_ms));
+        world.leave(&[old]);
+        for _ in 0..10 {
+            let took = time_to_play(&mut world, new);
+            assert!(took < secs(2), "{took:?}");
+            world.run_for(Duration::from_millis(500));
+        }
+    }
+}
+
+#[test]
+fn a_door_that_restarts_does_not_take_its_visitors_for_hosts() {
+    let mut world = world(0);
+    let visitors = [(); 3].map(|()| visitor(&mut world, DOORS[0]));
+    visitors.into_iter().for_each(|it| _ = time_to_play(&mut world, it));
+    world.leave(&DOORS[..1]);
+    world.kill(&visitors);
+    world.run_for(secs(5));
+    world.start(&DOORS[..1]);
+    assert_eq!(world.status(DOORS[0]).contacts, 2);
+    world.run_for(secs(5));
+    world.start(&visitors);
+    visitors.into_iter().for_each(|it| sails_about(&mut world, it));
+    assert_eq!([ADA, DOORS[0]].map(|it| world.status(it).contacts), [2, 2]);
+}
+
+#[test]
 fn a_door_can_act_for_a_visitor_who_has_gone_only_until_the_loan_lapses() {
     let mut world = world(0);
     let cy = visitor(&mut world, DOORS[0]);
