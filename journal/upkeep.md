@@ -36,10 +36,14 @@ One seed each, unless more are named. Steps in one row were not tried apart.
 | Bundles, briefs, the queue, and credit as a share of the receiver's line | 207 s, 1,690 bytes a cell | 1.6 s and 9.0 s | 213 of 216 freeze | 22 s |
 | Credit follows the delay of `Done`; short bundles wait; elections wait for busy partners; learners hurry no cell; a leaver waits for a suspect | | 1.6 s and 9.7 s | 208 freeze | 5.5 s |
 | A packet's worth of jobs may always be under way | | 1.6 s and 9.5 s | none, in 196 s | 3.4 s |
-| Only a majority is asked; no signature on a pair's handover | 94 s, 850 bytes. A second reboot: 111 s, 1,110 bytes | 1.6 s and 8.2 to 8.8 s, on three seeds | none | 1.0 to 2.6 s, on two more seeds |
+| Only a majority is asked; no signature on a pair's handover | 94 s, 850 bytes. A second reboot: 111 s, 1,110 bytes | | none | 1.0 to 2.6 s, on two more seeds |
+| Short groups first, and nothing begun while answers pile up (another seed) | 91 s, and 113 s at a second reboot | 1.6 s and 8.2 to 8.8 s, on three seeds | none | |
 
-During those two reboots 54 cells were asked for, and the slowest committed after 2.1 s. The line was 72% and 80% full, and the scheduler's pace is 90%.
+During those four reboots 107 cells were asked for, and the slowest committed after 2.1 s. The line was 72% to 81% full, and the scheduler's pace is 90%.
 1.6 s is the least that a goodbye lasts. Of 43 drawn worlds of two to six friends, with 70 to 400 cells on 0.5 to 10 Mbit/s, who quit 1 to 6 s apart, the last to quit opened every cell in all.
+
+On real processes, on a loaded machine, the script of 574 held once, with goodbyes of 1.6 s for 305 cells. That of 575 saw no cell silent for over 5 s in four runs.
+But it also wants three voters in every cell within 150 s. That took 148 s in one run, and longer in the three others, of which two were before short groups went first. Half of the host's line went to play.
 
 ## What failed, and wrong guesses
 
