@@ -43,7 +43,7 @@ During those four reboots 107 cells were asked for, and the slowest committed af
 1.6 s is the least that a goodbye lasts. Of 43 drawn worlds of two to six friends, with 70 to 400 cells on 0.5 to 10 Mbit/s, who quit 1 to 6 s apart, the last to quit opened every cell in all.
 
 On real processes, on a loaded machine, the script of 574 held once, with goodbyes of 1.6 s for 305 cells. That of 575 saw no cell silent for over 5 s in four runs.
-But it also wants three voters in every cell within 150 s. That took 148 s in one run, and longer in the three others, of which two were before short groups went first. Half of the host's line went to play.
+But it also wants three voters in every cell within 150 s. With short groups first that took 148 s in one run, and longer in another. Before, it took longer too. Half of the host's line went to play.
 
 ## What failed, and wrong guesses
 
