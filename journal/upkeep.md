@@ -53,6 +53,8 @@ But it also wants three voters in every cell within 150 s. With short groups fir
 - **The fastest peer began its elections** on the lines of those who were still being confirmed. That was the likely cause of the 1,690 bytes.
 - **Among friends, the line does not say whether cells are many.** With 190 cells on about 3 Mbit/s, a peer went in and out of the queue, and 189 snapshots held up a birth. Among fewer than eighteen, more than 64 cells now always count as many.
 - **483 had a second cause.** A leaver took a stayer that had missed one probe for gone, and left after 1.6 s.
+- **A coordinator that has proposed a login counts as idle,** so the entry waited in a flooded lane, and a friend joined after seven seconds. A request now takes its cell out of the bundles, with all that it has queued there.
+  The proofs that stale replicas ask for go in bundles too. The figures above are from before both.
 - **Finishing one cell before the next** left half the cells with one voter while others had nine. So groups of one or two now go first.
 
 ## Cost

@@ -220,7 +220,10 @@ impl Host {
         {
             replica.on_stray_delivery(env, from, certified.clone().import(*source, Export::Delivery(delivery.clone())));
         }
-        let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
+        let mut replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
+        if let Some(replica) = &mut replica {
+            replica.pacing.note_request(env.net.now);
+        }
         if replica
             .and_then(|replica| {
                 let Some(request) = replica.held.hold(&mut env.net, &replica.group, from, request) else {

@@ -73,7 +73,11 @@ pub(super) struct Pacing {
     /// How far it had got after the last job that said anything.
     tried: Option<Progress>,
     served_at: Time,
+    /// It last spoke in bundles, some of which may have yet to leave.
+    was_bundled: bool,
     wanted_until: Time,
+    /// It has had a request that may wait for an entry.
+    requested_until: Time,
     /// Another member waits for it.
     hurried_until: Time,
     /// Whether its last message came in a bundle, and until when its answers go the same way.
@@ -99,6 +103,10 @@ impl Pacing {
 
     pub fn is_wanted(&self, now: Time) -> bool {
         now < self.wanted_until
+    }
+
+    pub fn note_request(&mut self, now: Time) {
+        self.requested_until = now + ANSWERS_FOR;
     }
 
     pub fn hurry(&mut self, now: Time) {
@@ -151,6 +159,10 @@ impl Upkeep {
         } else {
             Manner { is_bundled: by_bundle == Some(true), begins_nothing: false }
         };
+        let is_bundled = net.bundles.manner.is_bundled;
+        if std::mem::replace(&mut replica.pacing.was_bundled, is_bundled) && !is_bundled {
+            net.unbundle(replica.cell);
+        }
         if net.bundles.manner.begins_nothing {
             replica.pacing.has_news |= is_called && replica.controller.is_some();
             return is_called;
@@ -208,6 +220,7 @@ pub(super) fn is_awaited(replica: &Replica, now: Time) -> bool {
     let Replica { group, pacing, .. } = replica;
     let is_voter = || group.config().get(group.me()).is_some_and(|me| me.voter);
     replica.crowd() > 0
+        || now < pacing.requested_until && replica.controller.is_some() && group.backlog() > 0
         || now < pacing.hurried_until && !group.is_established()
         || pacing.is_wanted(now) && group.coordinator().is_none() && is_voter()
         || replica.coordinator().is_some_and(|it| !it.is_idle())

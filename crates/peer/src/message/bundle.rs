@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId};
 
-use super::{Message, OfferTalk, SeatTalk, VettingTalk};
+use super::{Comparison, Message, OfferTalk, SeatTalk, VettingTalk};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Bundle {
@@ -38,15 +38,16 @@ impl Item {
 }
 
 impl Message {
-    /// Whether it is a group's upkeep, which may go in a bundle if nobody waits for its cell.
-    pub fn is_upkeep(&self) -> bool {
-        matches!(
-            self,
-            Self::Group(..)
-                | Self::Seat(_, SeatTalk::PollCandidate { .. } | SeatTalk::Invite { .. })
-                | Self::Offer(_, OfferTalk::Willing { .. } | OfferTalk::Unwilling | OfferTalk::Full)
-                | Self::Offer(_, OfferTalk::Busy { .. } | OfferTalk::Copying(_) | OfferTalk::Ready(_))
-                | Self::Vetting(_, VettingTalk::Recruit(_))
-        )
+    /// The cell whose upkeep this is, if it is of a kind that may go in a bundle while nobody waits for that cell.
+    pub fn upkeep_of(&self) -> Option<CellId> {
+        match *self {
+            Self::Group(cell, _)
+            | Self::Seat(cell, SeatTalk::PollCandidate { .. } | SeatTalk::Invite { .. })
+            | Self::Offer(cell, OfferTalk::Willing { .. } | OfferTalk::Unwilling | OfferTalk::Full)
+            | Self::Offer(cell, OfferTalk::Busy { .. } | OfferTalk::Copying(_) | OfferTalk::Ready(_))
+            | Self::Compare(cell, Comparison::History(..) | Comparison::Later { .. })
+            | Self::Vetting(cell, VettingTalk::Recruit(_)) => Some(cell),
+            _ => None,
+        }
     }
 }

@@ -90,8 +90,8 @@ struct Lane {
 
 struct Queued {
     item: Item,
-    /// In case the item is a brief that turns out to be unclear.
-    whole: Option<Box<group::Message>>,
+    /// In case somebody comes to wait for its cell, or the item is a brief that turns out to be unclear.
+    whole: Option<Box<Message>>,
     bytes: usize,
     is_of_a_job: bool,
     since: Time,
@@ -105,7 +105,7 @@ struct Sent {
     /// When its first item was queued.
     since: Time,
     left_at: Time,
-    briefs: Vec<(usize, CellId, Box<group::Message>)>,
+    briefs: Vec<(usize, Box<Message>)>,
 }
 
 enum Unwritten {
@@ -144,7 +144,7 @@ impl Lane {
             && (self.sent.is_empty() || self.is_silent || self.queued_bytes >= WORTH_A_PACKET || has_receipt())
     }
 
-    fn push(&mut self, now: Time, item: Item, whole: Option<Box<group::Message>>, is_of_a_job: bool) {
+    fn push(&mut self, now: Time, item: Item, whole: Option<Box<Message>>, is_of_a_job: bool) {
         let bytes = encoded_len(&item);
         self.begun += if is_of_a_job { bytes } else { 0 };
         self.queued_bytes += bytes;
@@ -163,8 +163,8 @@ impl Lane {
             if item.is_message() {
                 (sent.bytes, sent.since) = (sent.bytes + bytes, sent.since.min(since));
             }
-            if let (Item::Brief(cell, _), Some(whole)) = (&item, whole) {
-                sent.briefs.push((items.len(), *cell, whole));
+            if let (Item::Brief(..), Some(whole)) = (&item, whole) {
+                sent.briefs.push((items.len(), whole));
             }
             items.push(item);
         }
@@ -198,7 +198,7 @@ impl Bundles {
         lane
     }
 
-    pub(super) fn push(&mut self, now: Time, to: &Contact, item: Item, whole: Option<Box<group::Message>>) {
+    pub(super) fn push(&mut self, now: Time, to: &Contact, item: Item, whole: Option<Box<Message>>) {
         let (lanes, is_of_a_job) = (self.lanes.len().max(1), item.is_message() && !self.manner.begins_nothing);
         let lane = self.lane(to);
         if lane.queued_bytes < MAX_QUEUED / lanes {
@@ -228,8 +228,8 @@ impl Bundles {
             && let Some(sent) = lane.sent.iter_mut().find(|it| it.serial == serial)
             && let Some(at) = sent.briefs.iter().position(|it| it.0 == place)
         {
-            let (_, cell, whole) = sent.briefs.swap_remove(at);
-            lane.push(now, Item::Whole(encode(&Message::Group(cell, *whole))), None, false);
+            let (_, whole) = sent.briefs.swap_remove(at);
+            lane.push(now, Item::Whole(encode(&*whole)), Some(whole), false);
         }
     }
 
@@ -376,11 +376,36 @@ impl super::Net {
         bytes_in(&self.links, WINDOW + self.slowness()).clamp(2 * FIRST_CREDIT, MOST_CREDIT)
     }
 
+    /// Somebody has come to wait for `cell`, so what it has queued leaves at once. Its next messages would be of no use without those.
+    pub fn unbundle(&mut self, cell: CellId) {
+        let mut messages = Vec::new();
+        for lane in self.bundles.lanes.values_mut() {
+            for queued in std::mem::take(&mut lane.queue) {
+                match queued.whole {
+                    Some(message) if message.upkeep_of() == Some(cell) => {
+                        lane.queued_bytes -= queued.bytes;
+                        lane.settle(queued.bytes, if queued.is_of_a_job { queued.bytes } else { 0 });
+                        messages.push((lane.to, *message));
+                    }
+                    _ => lane.queue.push_back(queued),
+                }
+            }
+        }
+        for (to, message) in messages {
+            self.send(&to, message);
+        }
+    }
+
     /// Sends a message of `group`'s in a bundle, and as a brief if it can be one.
     pub fn bundle(&mut self, to: &Contact, cell: CellId, group: &group::Group, message: group::Message) {
         let Some(brief) = group.abbreviate(&message) else { return self.send(to, Message::Group(cell, message)) };
         tracing::trace!(to = ?to.id, %cell, ?message, "send");
         self.sent += 1;
-        self.bundles.push(self.now, to, Item::Brief(cell, Box::new(brief)), Some(Box::new(message)));
+        self.bundles.push(
+            self.now,
+            to,
+            Item::Brief(cell, Box::new(brief)),
+            Some(Box::new(Message::Group(cell, message))),
+        );
     }
 }

@@ -173,8 +173,8 @@ impl Net {
         if is_greeting || message.calls_for_lineage() {
             self.send_lineage(class, to, is_brief);
         }
-        if self.bundles.manner.is_bundled && message.is_upkeep() && !class.is_paced() {
-            return self.bundles.push(self.now, to, Item::Whole(head), None);
+        if self.bundles.manner.is_bundled && message.upkeep_of().is_some() && !class.is_paced() {
+            return self.bundles.push(self.now, to, Item::Whole(head), Some(Box::new(message)));
         }
         let care = match &message {
             Message::Request(_, CellRequest::Act { .. }) => Care::Twice,

@@ -28,7 +28,7 @@ impl Peer {
                     net.bundles.on_unclear(net.now, from.id, serial, place);
                     None
                 }
-                Item::Whole(bytes) => wire::decode(&bytes).ok().filter(Message::is_upkeep),
+                Item::Whole(bytes) => wire::decode(&bytes).ok().filter(|it: &Message| it.upkeep_of().is_some()),
                 Item::Brief(cell, brief) => {
                     let message = self.host.expand(from.id, cell, *brief);
                     unclear.extend(message.is_none().then_some(Item::Unclear { serial, place }));
