@@ -54,7 +54,9 @@ But it also wants three voters in every cell within 150 s. With short groups fir
 - **Among friends, the line does not say whether cells are many.** With 190 cells on about 3 Mbit/s, a peer went in and out of the queue, and 189 snapshots held up a birth. Among fewer than eighteen, more than 64 cells now always count as many.
 - **483 had a second cause.** A leaver took a stayer that had missed one probe for gone, and left after 1.6 s.
 - **A coordinator that has proposed a login counts as idle,** so the entry waited in a flooded lane, and a friend joined after seven seconds. A request now takes its cell out of the bundles, with all that it has queued there.
-  The proofs that stale replicas ask for go in bundles too. The figures above are from before both.
+  That alone did not do: the cells that were awaited caught up ten learners each outside bundles, and a coordinator drops a login while its line has a queue. So learners that are far behind always get bundles, and so do the proofs that stale replicas ask for.
+- **The busy stayer of 483 could still collapse,** as a shift in timing showed: five leavers' least credit brought it more packets than it could read. A partner that is both starved and busy is now given no new job.
+  The figures above are from before these two mends.
 - **Finishing one cell before the next** left half the cells with one voter while others had nine. So groups of one or two now go first.
 
 ## Cost

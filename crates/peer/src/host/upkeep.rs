@@ -144,24 +144,22 @@ impl Upkeep {
         let (now, is_called) = (net.now, std::mem::take(&mut replica.pacing.is_called));
         let by_bundle = replica.pacing.was_last_called_by_bundle(now);
         // A better reading of the line must not let all who wait go at once.
-        net.bundles.manner = if is_awaited(replica, now) {
-            Manner::default()
+        let is_one_of_many = self.is_behind() || are_many(net, replicas);
+        let (is_bundled, begins_nothing) = if is_awaited(replica, now) {
+            (false, false)
         } else if self.serving == Some(replica.cell) {
-            Manner { is_bundled: true, begins_nothing: false }
-        } else if self.is_behind() || are_many(net, replicas) {
+            (true, false)
+        } else if !is_one_of_many {
+            (by_bundle == Some(true), false)
+        } else if replica.controller.is_some() {
             // A coordinator's answer goes to all members, and one of them may have too few cells to speak in bundles.
-            let is_prompt = if replica.controller.is_some() {
-                now < replica.pacing.hurried_until
-            } else {
-                by_bundle == Some(false)
-            };
-            Manner { is_bundled: !is_prompt, begins_nothing: true }
+            (now >= replica.pacing.hurried_until, true)
         } else {
-            Manner { is_bundled: by_bundle == Some(true), begins_nothing: false }
+            (by_bundle != Some(false), true)
         };
-        let is_bundled = net.bundles.manner.is_bundled;
+        net.bundles.manner = Manner { is_bundled, begins_nothing, is_one_of_many };
         if std::mem::replace(&mut replica.pacing.was_bundled, is_bundled) && !is_bundled {
-            net.unbundle(replica.cell);
+            net.unbundle(replica.cell, replica.group.config());
         }
         if net.bundles.manner.begins_nothing {
             replica.pacing.has_news |= is_called && replica.controller.is_some();
@@ -283,7 +281,7 @@ impl Host {
             let is_repair = matches!(urgency, Urgency::Shed | Urgency::Tend) && net.goodbye.is_none();
             let can_spare_one = is_repair && group.voters_up(&Peers { net, crowd: 0 }) > group.config().majority();
             let members = group.config().members.iter().map(|it| it.contact.id);
-            net.bundles.has_credit(&net.links, members, can_spare_one)
+            net.bundles.has_credit(net.now, &net.links, members, can_spare_one)
                 && (urgency == Urgency::Shed || !is_flooded)
                 && (urgency != Urgency::Elect || !net.bundles.is_any_partner_busy(net.now))
         };

@@ -51,6 +51,8 @@ pub(crate) struct Manner {
     pub is_bundled: bool,
     /// It only answers, and finishes what is under way. All else waits in the [queue](crate::host).
     pub begins_nothing: bool,
+    /// Its peer has many cells. So even if it is prompt, learners that are far behind get bundles, since no commit waits for them.
+    pub is_one_of_many: bool,
 }
 
 #[derive(Default)]
@@ -136,6 +138,10 @@ impl Lane {
 
     fn settle(&mut self, bytes: usize, begun: usize) {
         (self.owed, self.begun) = (self.owed - bytes, self.begun - begun);
+    }
+
+    fn is_busy(&self, now: Time) -> bool {
+        self.is_busy && now - self.spoke_at < RECENT
     }
 
     fn is_ready(&self) -> bool {
@@ -298,15 +304,25 @@ impl Bundles {
     }
 
     /// Whether all of `members` can, or all but one if the job `can_spare_one`.
-    pub fn has_credit(&self, links: &Links, members: impl Iterator<Item = PeerId>, can_spare_one: bool) -> bool {
+    pub fn has_credit(
+        &self,
+        now: Time,
+        links: &Links,
+        members: impl Iterator<Item = PeerId>,
+        can_spare_one: bool,
+    ) -> bool {
         let lanes = members.filter_map(|it| self.lanes.get(&it));
-        let mut overdrawn = lanes.filter(|it| it.owed >= it.credit && it.begun >= LEAST_CREDIT && it.is_heeded(links));
+        // One that is short of processor time must finish what it has, and even a packet's worth from each partner would stop it.
+        let is_full =
+            |it: &Lane| it.is_busy(now) && !links.is_starved(now) && !links.starvation_with(now, it.to.id).is_zero();
+        let mut overdrawn =
+            lanes.filter(|it| (it.owed >= it.credit && it.begun >= LEAST_CREDIT || is_full(it)) && it.is_heeded(links));
         overdrawn.next().is_none_or(|it| can_spare_one && it.owed < it.credit + OVERDRAFT && overdrawn.next().is_none())
     }
 
     /// Whether a partner has urgent jobs waiting, which need our line too.
     pub fn is_any_partner_busy(&self, now: Time) -> bool {
-        self.lanes.values().any(|it| it.is_busy && now - it.spoke_at < RECENT)
+        self.lanes.values().any(|it| it.is_busy(now))
     }
 
     /// Hands the link as many bundles as it can soon send. This peer `is_busy` if it has urgent jobs waiting.
@@ -376,10 +392,11 @@ impl super::Net {
         bytes_in(&self.links, WINDOW + self.slowness()).clamp(2 * FIRST_CREDIT, MOST_CREDIT)
     }
 
-    /// Somebody has come to wait for `cell`, so what it has queued leaves at once. Its next messages would be of no use without those.
-    pub fn unbundle(&mut self, cell: CellId) {
+    /// Somebody has come to wait for `cell`, so what it has queued for its voters leaves at once. Its next messages would be of no use without those.
+    pub fn unbundle(&mut self, cell: CellId, config: &group::Configuration) {
         let mut messages = Vec::new();
-        for lane in self.bundles.lanes.values_mut() {
+        for voter in config.voters() {
+            let Some(lane) = self.bundles.lanes.get_mut(&voter.contact.id) else { continue };
             for queued in std::mem::take(&mut lane.queue) {
                 match queued.whole {
                     Some(message) if message.upkeep_of() == Some(cell) => {

@@ -18,7 +18,7 @@ impl Peer {
         let (needs_reply, mut unclear) = (items.iter().any(Item::is_message), Vec::new());
         for (place, item) in items.into_iter().enumerate() {
             let net = &mut self.env.net;
-            net.bundles.manner = Manner { is_bundled: has_lane, begins_nothing: true };
+            net.bundles.manner = Manner { is_bundled: has_lane, begins_nothing: true, ..Manner::default() };
             let message = match item {
                 Item::Done { serial, credit } => {
                     net.bundles.on_done(net.now, from.id, serial, credit, slowness);

@@ -35,6 +35,10 @@ impl Replica {
         (now - self.repairing_since? >= STARVED_AFTER).then_some(learner?.id)
     }
 
+    fn is_lagging_learner(&self, member: MemberId) -> bool {
+        self.group.config().get(member).is_some_and(|it| !it.voter) && self.group.is_catching_up(member)
+    }
+
     /// Returns false if the member has been removed.
     pub(super) fn carry_out(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> bool {
         let (cell, mut committed, mut elected, mut removed) = (self.cell, Vec::new(), false, false);
@@ -55,6 +59,11 @@ impl Replica {
         let is_coping = self.coordinator().is_some_and(|it| it.copes_by_cascading());
         let starved = self.starved_learner(env.net.now).filter(|_| !is_crowded);
         let can_spare_any = !is_crowded && self.group.config().voters().count() >= VOTERS_TO_SPARE;
+        let manner = env.net.bundles.manner;
+        let is_pressed =
+            self.crowd() >= FIRST_GAUGE || self.coordinator().is_some_and(|it| it.awaits_relief || it.relief.is_some());
+        let laggards_can_wait =
+            manner.is_one_of_many && self.controller.is_some() && !is_pressed && env.net.goodbye.is_none();
         for output in outputs.drain(..) {
             if let Output::Send(to, message) = &output {
                 if let Some(receipt) = message.receipt() {
@@ -65,6 +74,7 @@ impl Replica {
                     }
                 }
                 self.accompany(&mut env.net, to, message);
+                env.net.bundles.manner.is_bundled |= laggards_can_wait && self.is_lagging_learner(message.addressee());
             }
             match output {
                 Output::Send(to, message)
@@ -145,6 +155,7 @@ impl Replica {
                 Output::Removed => removed = true,
                 Output::Noted(notable) => env.net.rare(cell, rare(notable)),
             }
+            env.net.bundles.manner = manner;
         }
         if let Some(&(first, _)) = committed.first() {
             self.apply(env, Index(first.0 - 1), elected, &committed);
