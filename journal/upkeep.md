@@ -67,6 +67,7 @@ The mechanism is four times as long as turns were: 232 lines and 14 constants ha
 ## What is left
 
 - **A busy stayer takes minutes.** With time for 150 packets a second, its packets still carry only about 300 bytes.
+  And 483 is not closed. Its story passes on seeds 1 to 3, but on seed 4 the stayer loses the coordinators of a hundred cells within six seconds, is taken for down, and 121 cells freeze. That is not traced.
 - **Returning friends are caught up through one line.** Eleven who come back to a lone voter of 260 cells on 1.5 Mbit/s take 8 MB of snapshots and certificates from it, and some cells have one voter for a minute. They could fetch from each other.
 - **K102 is unchanged.** Voters ask their custodian about each ward every second, outside bundles. In that test it sent 1,859 reports in five seconds and then lost its cell, and only one ward's deposit was made in the next ten.
 - **K83.** The two causes that were [traced](bug-k83-first-sails.md#what-is-left) are mended: a prepared seat keeps an early request for its vote, and a first founder stands whatever its line.
