@@ -21,7 +21,7 @@ use crate::link::{Link, Watch};
 use crate::table::Slot;
 use crate::timing::Timing;
 use crate::transport::Path;
-use crate::{Condition, Links, Output};
+use crate::{Links, Output};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 /// How long it may take to notice that a partition has healed, or to find a forwarder that is not strained.
@@ -71,7 +71,7 @@ impl Links {
     /// Whether a peer that is saying goodbye still speaks through us. It may have no other way to hand on its votes.
     pub fn forwards_for_a_leaver(&self, now: Time) -> bool {
         let rides = |peer| self.transport.last_forwarded(peer).is_some_and(|at| now - at < RIDE);
-        self.table.iter().map(|(_, link)| link.id()).any(|peer| self.state(peer).1 == Condition::Leaving && rides(peer))
+        self.table.iter().map(|(_, link)| link.id()).any(|peer| self.state(peer).1.is_leaving() && rides(peer))
     }
 
     /// A frame has come by another path than ours. Decides whether that is the better one.
@@ -134,7 +134,7 @@ impl Links {
         let has_routers = self.outside.reach.is_hidden() || target.is_hidden();
         let mut lots = Vec::new();
         for (other, link) in self.table.iter() {
-            let is_fit = other != slot && link.is_at_hand(now) && target.forwarder != Some(link.id());
+            let is_fit = other != slot && link.can_help(now) && target.forwarder != Some(link.id());
             if is_fit && !inquiry.is_some_and(|inquiry| inquiry.has_asked(link.id())) {
                 let odds: u64 = match inquiry {
                     // It need not dial.

@@ -154,6 +154,10 @@ impl Links {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.probing.is_idle
+    }
+
     fn can_skip_a_probe(&self, now: Time) -> bool {
         self.probing.is_idle
             && self.probing.aim_kbit.is_none()
@@ -203,7 +207,7 @@ impl Links {
             return self.probing.wake = now + LONGEST_GAP / 4;
         }
         let rank = |link: &Link| (!link.is_partner(), link.is_strained());
-        let fit = self.table.iter().filter(|(_, link)| link.is_at_hand(now));
+        let fit = self.table.iter().filter(|(_, link)| link.can_help(now));
         let mut fit: Vec<_> = fit.map(|(_, link)| (rank(link), link.id())).collect();
         self.rng.shuffle(&mut fit);
         fit.sort_by_key(|&(rank, _)| rank);
