@@ -1093,6 +1093,7 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
 | --- | --- | --- | --- |
 | `short_cuts::the_voters_of_a_cell_that_is_lived_in_call_…` is now `the_sources_voters_send_their_signatures_to_a_coordinator_that_they_have_not_called_ahead`. | It counted the calls that prepared for the signatures, and [those need no session now](sessionless.md). | It tested a mechanism that is gone. The new one loses the whole certificate on the same first journey, and demands the landing within 480 ms. | Not yet checked. |
 | `crowds::a_relay_that_alters_batches_…` no longer alters the relay's messages to its own groups. | With other timing the relay coordinated an idle cell, and the story flipped a bit of its append. All eight followers raised `forked`. | Yes. That alarm is right, and has nothing to do with batches. All else is altered as before, and the limits are the same. | Not yet checked. |
+| The tiny worlds of the lab's `gate` tests settle for 30 s, in place of 10. | With round trips of 600 ms, a cell's first elections split, and it had a coordinator only after 11 s. A crossing that had waited for that was offered at 14.8 s, had landed by 17.4, and its answer was on the way at the audit at 18. The judge called it stuck. | Yes. These tests are of the gate's exit codes, and need a slow world without a violation. Their assertions are the same, and a transfer that is stuck still fails them. The split votes are not mended, and were not compared with an earlier build. | Not yet checked. |
 
 ## Copies that a second host confirms
 
