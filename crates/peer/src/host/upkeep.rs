@@ -73,7 +73,11 @@ pub(super) struct Pacing {
     /// How far it had got after the last job that said anything.
     tried: Option<Progress>,
     served_at: Time,
+    /// It last spoke in bundles, some of which may have yet to leave.
+    was_bundled: bool,
     wanted_until: Time,
+    /// It has had a request that may wait for an entry.
+    requested_until: Time,
     /// Another member waits for it.
     hurried_until: Time,
     /// Whether its last message came in a bundle, and until when its answers go the same way.
@@ -99,6 +103,10 @@ impl Pacing {
 
     pub fn is_wanted(&self, now: Time) -> bool {
         now < self.wanted_until
+    }
+
+    pub fn note_request(&mut self, now: Time) {
+        self.requested_until = now + ANSWERS_FOR;
     }
 
     pub fn hurry(&mut self, now: Time) {
@@ -136,21 +144,23 @@ impl Upkeep {
         let (now, is_called) = (net.now, std::mem::take(&mut replica.pacing.is_called));
         let by_bundle = replica.pacing.was_last_called_by_bundle(now);
         // A better reading of the line must not let all who wait go at once.
-        net.bundles.manner = if is_awaited(replica, now) {
-            Manner::default()
+        let is_one_of_many = self.is_behind() || are_many(net, replicas);
+        let (is_bundled, begins_nothing) = if is_awaited(replica, now) {
+            (false, false)
         } else if self.serving == Some(replica.cell) {
-            Manner { is_bundled: true, begins_nothing: false }
-        } else if self.is_behind() || are_many(net, replicas) {
+            (true, false)
+        } else if !is_one_of_many {
+            (by_bundle == Some(true), false)
+        } else if replica.controller.is_some() {
             // A coordinator's answer goes to all members, and one of them may have too few cells to speak in bundles.
-            let is_prompt = if replica.controller.is_some() {
-                now < replica.pacing.hurried_until
-            } else {
-                by_bundle == Some(false)
-            };
-            Manner { is_bundled: !is_prompt, begins_nothing: true }
+            (now >= replica.pacing.hurried_until, true)
         } else {
-            Manner { is_bundled: by_bundle == Some(true), begins_nothing: false }
+            (by_bundle != Some(false), true)
         };
+        net.bundles.manner = Manner { is_bundled, begins_nothing, is_one_of_many };
+        if std::mem::replace(&mut replica.pacing.was_bundled, is_bundled) && !is_bundled {
+            net.unbundle(replica.cell, replica.group.config());
+        }
         if net.bundles.manner.begins_nothing {
             replica.pacing.has_news |= is_called && replica.controller.is_some();
             return is_called;
@@ -208,6 +218,7 @@ pub(super) fn is_awaited(replica: &Replica, now: Time) -> bool {
     let Replica { group, pacing, .. } = replica;
     let is_voter = || group.config().get(group.me()).is_some_and(|me| me.voter);
     replica.crowd() > 0
+        || now < pacing.requested_until && replica.controller.is_some() && group.backlog() > 0
         || now < pacing.hurried_until && !group.is_established()
         || pacing.is_wanted(now) && group.coordinator().is_none() && is_voter()
         || replica.coordinator().is_some_and(|it| !it.is_idle())
@@ -270,7 +281,7 @@ impl Host {
             let is_repair = matches!(urgency, Urgency::Shed | Urgency::Tend) && net.goodbye.is_none();
             let can_spare_one = is_repair && group.voters_up(&Peers { net, crowd: 0 }) > group.config().majority();
             let members = group.config().members.iter().map(|it| it.contact.id);
-            net.bundles.has_credit(&net.links, members, can_spare_one)
+            net.bundles.has_credit(net.now, &net.links, members, can_spare_one)
                 && (urgency == Urgency::Shed || !is_flooded)
                 && (urgency != Urgency::Elect || !net.bundles.is_any_partner_busy(net.now))
         };
