@@ -18,7 +18,7 @@ impl Peer {
         let (needs_reply, mut unclear) = (items.iter().any(Item::is_message), Vec::new());
         for (place, item) in items.into_iter().enumerate() {
             let net = &mut self.env.net;
-            net.bundles.manner = Manner { is_bundled: has_lane, begins_nothing: true };
+            net.bundles.manner = Manner { is_bundled: has_lane, begins_nothing: true, ..Manner::default() };
             let message = match item {
                 Item::Done { serial, credit } => {
                     net.bundles.on_done(net.now, from.id, serial, credit, slowness);
@@ -28,7 +28,7 @@ impl Peer {
                     net.bundles.on_unclear(net.now, from.id, serial, place);
                     None
                 }
-                Item::Whole(bytes) => wire::decode(&bytes).ok().filter(Message::is_upkeep),
+                Item::Whole(bytes) => wire::decode(&bytes).ok().filter(|it: &Message| it.upkeep_of().is_some()),
                 Item::Brief(cell, brief) => {
                     let message = self.host.expand(from.id, cell, *brief);
                     unclear.extend(message.is_none().then_some(Item::Unclear { serial, place }));
