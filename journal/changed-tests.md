@@ -1143,3 +1143,4 @@ No second reader yet.
 - `invitations::nobody_is_called_expelled_while_the_cell_of_its_other_invite_is_silent` expected exit code 0, which was the bug. It now demands 1, and the words that say why.
 - `false_answers::a_player_who_is_sent_after_its_avatar_to_the_wrong_cell…` tried seven cells, of which one was the player's own. There the liar's huge epoch diverts the route, which is K62, and whether it does so flipped with each change of timing.
   That case has moved to K62's expected failure. **So the story is looser by one case of seven.**
+- `repairs::a_cell_whose_play_fills_the_lines…` is an expected failure for 631. It took only one of that bug's two symptoms, the wait, and now met the other, an action that ends `unknown`. It names both.

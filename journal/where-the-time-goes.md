@@ -61,7 +61,7 @@ Times are from the crowd's start. Its cell's nine hosts fell to 2 Mbit/s then.
 
 - For 46 s a coordinator had almost nobody, while the first one went on taking up to 170 handshakes a second and reached 1,470 sessions. The crowd made about 200 actions in its first 50 s.
 - So the handover moved the log and left the callers behind. **What those two peers were sending is not known:** the logs have no bytes by kind.
-  Our guess is answers to strangers who look for the cell, since those go to the peers nearest its key.
+  Our guess is answers to strangers who look for the cell, since those go to the peers nearest its key. [A reading of the code](sessionless.md#at-full-size) agrees, and has a mend to try.
 - The report's `handshakes_per_arrival` of 1,496 only says that almost nobody arrived while the crowd was meant to gather.
 
 ## What the processors did

@@ -9,7 +9,7 @@ use stage::PeerNo;
 use stage::scenario::DiskFate;
 use wire::{CellId, Data};
 
-use crate::telling::{Telling, secs};
+use crate::telling::{Telling, is_saved, secs};
 
 #[test]
 fn cells_that_are_short_of_several_voters_are_repaired_ahead_of_the_backlog() {
@@ -193,11 +193,21 @@ fn repair_of_a_full_cell() -> (Duration, Duration) {
     let wait = |sim: &mut Sim| {
         sim.run_for(secs(1));
         let asked = sim.now();
-        sim.gets_through(300, player);
+        loop {
+            let id = sim.send(player, Action::Say { text: "can anybody hear me?".into() });
+            sim.within(300, "it has an outcome", |sim| sim.outcome(player, id).is_some());
+            let outcome = sim.outcome(player, id).expect("it has come");
+            assert!(outcome != api::Outcome::Unknown, "known issue 631: an action ends unknown");
+            if is_saved(outcome) {
+                break;
+            }
+            assert!(sim.now() - asked < secs(300), "nothing is saved for five minutes");
+        }
         sim.judge();
         sim.now() - asked
     };
-    assert!(voters.len() == 9 && (0..10).all(|_| wait(&mut sim) < secs(3)), "the scene is not set");
+    assert!(voters.len() == 9, "the scene is not set");
+    assert!((0..10).all(|_| wait(&mut sim) < secs(3)), "known issue 631: a player waits before any voter is lost");
     let lost = Vec::from_iter(voters.into_iter().filter(|it| Some(*it) != coordinator).take(3));
     lost.iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
     let (began, mut longest) = (sim.now(), Duration::ZERO);
@@ -207,9 +217,9 @@ fn repair_of_a_full_cell() -> (Duration, Duration) {
     (sim.now() - began, longest)
 }
 
-/// Known issue 631 ends it before it comes to 462: a player waits three seconds before any voter is lost.
+/// Known issue 631 ends it before it comes to 462: the cell is overrun before any voter is lost.
 #[test]
-#[should_panic(expected = "the scene is not set")]
+#[should_panic(expected = "known issue 631")]
 fn a_cell_whose_play_fills_the_lines_replaces_three_voters_soon_and_keeps_nobody_waiting() {
     let (took, wait) = repair_of_a_full_cell();
     assert!(took < secs(120) && wait < secs(5), "known issue 462: it took {took:?}, and a player waited {wait:?}");
