@@ -22,3 +22,20 @@ So a relief probably lacks what its predecessor had checked. Nothing was tried.
 While these two are expected to fail, their later seeds do not run.
 
 **Since then** 622 has been mended, and the first row's step is in. The story of 621 passed with it, and failed again once a crowd's batches waited for the voters' words: 2.8 s, and one election. It is still open. See [one-controller.md](one-controller.md).
+
+## What is left of 621
+
+Traced at `c415c0a3`, in seconds from the start of the upload:
+
+| seed | the order to take over | the successor is elected |
+| --- | --- | --- |
+| 1 | 0.79 | 1.75 |
+| 2 | 0.70 | 1.68 |
+| 3 | 0.68 | 1.27 |
+| 4 | 2.07 | not by 3 |
+
+- **A new coordinator does not flee.** At the fourth seed it saw the queue after 0.65 s, but had been elected only five seconds before. It gave the order 7.001 s after its election, when `SERVED` had passed.
+  That rule keeps a crowd's own queue from following it from voter to voter, so shortening it needs another way to tell the two apart.
+- **The order is slow to take effect** behind the full router: 0.6 to 1 s, where one on a clear line took 0.12 s. That leaves little of the two seconds, and with other timing it has ended in an election.
+
+Nothing was tried for either. The story is expected to fail again, with the same seeds and limits.

@@ -1133,3 +1133,12 @@ No second reader yet.
 
 - `uplink::copying_takes_over_half_the_uplink_and_leaves_the_router_nearly_empty` allowed 13 of 1,350 datagrams to wait 10 ms at 2 Mbit/s, and 14 did. All 14 were of one bandwidth probe, which fills the router on purpose, and whose length follows the noise.
   The story now leaves a probe's own datagrams out of that figure, and demands that there is at most one probe. Its seeds and limits are the same. A single long probe would have failed it before, and now would not.
+
+## Two stories of crowds
+
+No second reader yet.
+
+| test | what changed |
+| --- | --- |
+| `crowds::the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view` | It took any session request for a wish to move. But a bot's `look` is one too: a player looked, stayed under its relay, and was counted as a stray when the coordinator moved it a second later. A request is now forgotten once an order has named the player's old parent, and the move still needs an order of its own. `Starved` counts as before. Its seed and limits are the same. |
+| `crowds::a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload` | It is expected to fail again, for [621](bug-621-an-upload-passes-for-a-sag.md#what-is-left-of-621). Its two messages now share the expected words. Its seeds and limits are the same. |

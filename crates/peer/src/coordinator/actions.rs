@@ -79,7 +79,7 @@ impl Coordinator {
         };
         self.audience.hear(net, player);
         match session.recall(key) {
-            Recall::Known(_) if net.is_backed_up() => return,
+            Recall::Known(_) if net.is_backed_up() && self.answers.may_pass_over(player.id, key, waited) => return,
             // The words on it may be lost. Another entry repeats the recorded outcome, and changes nothing.
             Recall::Known(_) if self.answers.withdraw(player.id, key) => {
                 return self.refuse_in_the_log(net.now, token, asking, Refusal::Overtaken);

@@ -5,10 +5,12 @@
 //! the player asks again, and that takes another entry.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use group::Configuration;
 use wire::{CellId, Contact, PeerId};
 
+use super::throttle::INSISTENT;
 use super::{Coordinator, Desk};
 use crate::cell::{AnswerDigest, RequestKey};
 use crate::feed::AnswerWords;
@@ -17,6 +19,7 @@ use crate::net::Net;
 
 /// Several seconds of the busiest cell. Words that have not come by then never will.
 const MAX_HELD: usize = 128;
+const MAX_PASSED_OVER: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Answers {
@@ -24,6 +27,8 @@ pub(crate) struct Answers {
     /// From the entries that are being passed on.
     open: Option<Held>,
     held: VecDeque<Held>,
+    /// Decided actions of which a copy went unanswered for the sake of the uplink, the oldest first.
+    passed_over: VecDeque<(PeerId, RequestKey)>,
 }
 
 struct Held {
@@ -71,6 +76,17 @@ impl Answers {
             to.id == player && matches!(answer, Answer::Outcome(of, _) if *of == key)
         };
         self.held.iter_mut().map(|held| held.answers.extract_if(.., is_it).count()).sum::<usize>() > 0
+    }
+
+    /// Whether a busy coordinator may leave this copy of a decided action unanswered. The first has most likely crossed its outcome
+    /// on the way. One that follows after so long has not, and may be the last before the action ends unknown.
+    pub(super) fn may_pass_over(&mut self, player: PeerId, key: RequestKey, waited: Duration) -> bool {
+        if self.passed_over.contains(&(player, key)) {
+            return waited < INSISTENT;
+        }
+        self.passed_over.push_back((player, key));
+        self.passed_over.drain(..self.passed_over.len().saturating_sub(MAX_PASSED_OVER));
+        true
     }
 
     /// Whether so many voters have come to other answers that no majority can bear ours out.

@@ -70,22 +70,38 @@ fn muffle(sim: &mut Sim, relay: PeerNo) -> Arc<Mutex<Tape>> {
     tape
 }
 
+/// What first passed between a player and the coordinator about its place.
+#[derive(Clone, Copy, PartialEq)]
+enum FirstWord {
+    Order,
+    Complaint,
+    SessionRequest,
+}
+
 /// The players whose source changes in so long, other than by an order of the coordinator for which they had not asked.
 fn strays_during(sim: &mut Sim, span: Duration) -> Vec<PeerNo> {
     let sources = |sim: &Sim| Vec::from_iter(sim.peers().map(|player| sim.peer(player)?.source_of(SQUARE)));
-    let (before, was_ordered) = (sources(sim), Arc::new(Mutex::new(BTreeMap::new())));
-    let first_word = was_ordered.clone();
+    let (before, first_words) = (sources(sim), Arc::new(Mutex::new(BTreeMap::new())));
+    let (parents, words) = (before.clone(), first_words.clone());
     sim.intercept(move |_, from, to, packet| {
+        let mut words = words.lock().unwrap();
         if is_of_kind(packet, "FeedTalk Assign") {
-            first_word.lock().unwrap().entry(to).or_insert(true);
-        } else if is_of_kind(packet, "CellRequest Starved") || is_of_kind(packet, "CellRequest Enter") {
-            first_word.lock().unwrap().entry(from).or_insert(false);
+            let stays = parents[to.index()].is_some_and(|it| packet.head.windows(it.0.len()).any(|id| id == it.0));
+            // Every look is a session request. One that left the player under its parent has not asked for a later move.
+            if *words.entry(to).or_insert(FirstWord::Order) == FirstWord::SessionRequest && stays {
+                words.remove(&to);
+            }
+        } else if is_of_kind(packet, "CellRequest Starved") && words.get(&from) != Some(&FirstWord::Order) {
+            words.insert(from, FirstWord::Complaint);
+        } else if is_of_kind(packet, "CellRequest Enter") {
+            words.entry(from).or_insert(FirstWord::SessionRequest);
         }
         Verdict::Pass
     });
     sim.run_for(span);
-    let (after, was_ordered) = (sources(sim), was_ordered.lock().unwrap());
-    sim.peers().filter(|it| before[it.index()] != after[it.index()] && was_ordered.get(it) != Some(&true)).collect()
+    let (after, first_words) = (sources(sim), first_words.lock().unwrap());
+    let was_ordered = |player: &PeerNo| first_words.get(player) == Some(&FirstWord::Order);
+    sim.peers().filter(|it| before[it.index()] != after[it.index()] && !was_ordered(it)).collect()
 }
 
 #[test]
@@ -156,6 +172,19 @@ fn a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload() {
         longest = longest.max(sim.now() - since);
     }
     assert!(longest <= secs(2) && elections == 0, "it took {longest:?}, and {elections} elections");
+}
+
+/// Known issue 621.
+#[test]
+#[should_panic(expected = "not within 2 s: the successor has handed the crowd on")]
+fn so_it_does_if_that_coordinator_has_only_just_taken_over() {
+    let mut sim = crowd_behind_deep_queues(1);
+    let first = sim.coordinator(SQUARE).unwrap();
+    sim.crash(first, DiskFate::Kept);
+    sim.run_for(secs(4));
+    let (successor, since) = (sim.coordinator(SQUARE).unwrap(), sim.now());
+    sim.condition(successor, |line| line.upload = true);
+    sim.within(2, "the successor has handed the crowd on", |sim| changes_of_coordinator(sim, since) == 1);
 }
 
 #[test]
