@@ -36,10 +36,14 @@ One seed each, unless more are named. Steps in one row were not tried apart.
 | Bundles, briefs, the queue, and credit as a share of the receiver's line | 207 s, 1,690 bytes a cell | 1.6 s and 9.0 s | 213 of 216 freeze | 22 s |
 | Credit follows the delay of `Done`; short bundles wait; elections wait for busy partners; learners hurry no cell; a leaver waits for a suspect | | 1.6 s and 9.7 s | 208 freeze | 5.5 s |
 | A packet's worth of jobs may always be under way | | 1.6 s and 9.5 s | none, in 196 s | 3.4 s |
-| Only a majority is asked; no signature on a pair's handover | 94 s, 850 bytes. A second reboot: 111 s, 1,110 bytes | 1.6 s and 8.2 to 8.8 s, on three seeds | none | 1.0 to 2.6 s, on two more seeds |
+| Only a majority is asked; no signature on a pair's handover | 94 s, 850 bytes. A second reboot: 111 s, 1,110 bytes | | none | 1.0 to 2.6 s, on two more seeds |
+| Short groups first, and nothing begun while answers pile up (another seed) | 91 s, and 113 s at a second reboot | 1.6 s and 8.2 to 8.8 s, on three seeds | none | |
 
-During those two reboots 54 cells were asked for, and the slowest committed after 2.1 s. The line was 72% and 80% full, and the scheduler's pace is 90%.
+During those four reboots 107 cells were asked for, and the slowest committed after 2.1 s. The line was 72% to 81% full, and the scheduler's pace is 90%.
 1.6 s is the least that a goodbye lasts. Of 43 drawn worlds of two to six friends, with 70 to 400 cells on 0.5 to 10 Mbit/s, who quit 1 to 6 s apart, the last to quit opened every cell in all.
+
+On real processes, on a loaded machine, the script of 574 held once, with goodbyes of 1.6 s for 305 cells. That of 575 saw no cell silent for over 5 s in four runs.
+But it also wants three voters in every cell within 150 s. With short groups first that took 148 s in one run, and longer in another. Before, it took longer too. Half of the host's line went to play.
 
 ## What failed, and wrong guesses
 
@@ -49,6 +53,10 @@ During those two reboots 54 cells were asked for, and the slowest committed afte
 - **The fastest peer began its elections** on the lines of those who were still being confirmed. That was the likely cause of the 1,690 bytes.
 - **Among friends, the line does not say whether cells are many.** With 190 cells on about 3 Mbit/s, a peer went in and out of the queue, and 189 snapshots held up a birth. Among fewer than eighteen, more than 64 cells now always count as many.
 - **483 had a second cause.** A leaver took a stayer that had missed one probe for gone, and left after 1.6 s.
+- **A coordinator that has proposed a login counts as idle,** so the entry waited in a flooded lane, and a friend joined after seven seconds. A request now takes its cell out of the bundles, with all that it has queued there.
+  That alone did not do: the cells that were awaited caught up ten learners each outside bundles, and a coordinator drops a login while its line has a queue. So learners that are far behind always get bundles, and so do the proofs that stale replicas ask for.
+- **The busy stayer of 483 could still collapse,** as a shift in timing showed: five leavers' least credit brought it more packets than it could read. A partner that is both starved and busy is now given no new job.
+  The figures above are from before these two mends.
 - **Finishing one cell before the next** left half the cells with one voter while others had nine. So groups of one or two now go first.
 
 ## Cost
@@ -59,6 +67,7 @@ The mechanism is four times as long as turns were: 232 lines and 14 constants ha
 ## What is left
 
 - **A busy stayer takes minutes.** With time for 150 packets a second, its packets still carry only about 300 bytes.
+  And 483 is not closed. Its story passes on seeds 1 to 3, but on seed 4 the stayer loses the coordinators of a hundred cells within six seconds, is taken for down, and 121 cells freeze. That is not traced.
 - **Returning friends are caught up through one line.** Eleven who come back to a lone voter of 260 cells on 1.5 Mbit/s take 8 MB of snapshots and certificates from it, and some cells have one voter for a minute. They could fetch from each other.
 - **K102 is unchanged.** Voters ask their custodian about each ward every second, outside bundles. In that test it sent 1,859 reports in five seconds and then lost its cell, and only one ward's deposit was made in the next ten.
 - **K83.** The two causes that were [traced](bug-k83-first-sails.md#what-is-left) are mended: a prepared seat keeps an early request for its vote, and a first founder stands whatever its line.
