@@ -759,7 +759,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K92: [K92. The swarm drew no moderation](bug-k92-swarm-moderation.md)
 - K96: [K87, K96, K97. Tests that had been made weaker](bug-k96-weakened-tests.md)
 - 700: [An honest coordinator was blamed on slow disks](bug-700-blamed-on-slow-disks.md)
-- 732: [A busy coordinator never answers the retry of a saved action](bug-732-a-saved-action-goes-unanswered.md)
+- 732, 733: [A busy coordinator never answers the retry of a saved action](bug-732-a-saved-action-goes-unanswered.md)
 - K101: [K101. A majority waited for an arrival's source, or took the arrival unchecked](bug-k101-an-arrival-carries-its-proof.md)
 - K109: [K109. The journal cited tests that are gone](bug-k109-tests-that-are-gone.md)
 - [The launcher said of a whole backup that it was not](bug-whole-backup-called-not-whole.md)

@@ -38,4 +38,5 @@ Traced at `c415c0a3`, in seconds from the start of the upload:
   That rule keeps a crowd's own queue from following it from voter to voter, so shortening it needs another way to tell the two apart.
 - **The order is slow to take effect** behind the full router: 0.6 to 1 s, where one on a clear line took 0.12 s. That leaves little of the two seconds, and with other timing it has ended in an election.
 
-Nothing was tried for either. The story is expected to fail again, with the same seeds and limits.
+Nothing was tried for either. A few commits later the story passed, in 1.25 to 1.87 s, by a mere shift of timing. It stays an ordinary test, and can flip again.
+`crowds::so_it_does_if_that_coordinator_has_only_just_taken_over` brings about the first cause on purpose, and is expected to fail.

@@ -7,5 +7,14 @@ The other players' retries in those seconds were answered from the record within
 
 **Cause.** A coordinator with over 80 ms of backlog does not answer from the record, since the player will ask again. But a player sends at most four copies, and a cell that is kept full often has such a backlog.
 
-**Mended.** A copy that has waited five seconds is always answered, since it may be the last. Runs in which no saved action waits that long are unchanged.
-The later actions still wait for those seconds. Answering every long action at once would spare them, but shifts every overloaded run, and was not tried.
+**Mended.** The coordinator remembers that it has passed over a copy, and answers a later one that has waited five seconds. Runs in which no saved action goes unanswered twice, and for so long, are unchanged.
+The later actions still wait for those seconds. Answering every second copy would spare them, but would shift most overloaded runs, and was not tried.
+
+**Tried first:** to answer every copy that has waited five seconds. That mended the story too, but also answered a copy that had only crossed its own event. The shift brought out 733.
+
+## 733. A long action that leaves late
+
+With that first mend, one action of `busy_cells::so_it_does_with_long_writings_on_the_thinnest_line` ended `unknown`, and a retry found it saved. It had waited about four seconds behind earlier ones.
+A player sends such an action until it has waited five, and 16 KB can need more than the other five on a full line of 500 kbit/s. That does not depend on the mend, and is open.
+
+It has no test: the story passes with the final mend, and so did its seeds 1 to 12.

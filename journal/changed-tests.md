@@ -1067,7 +1067,7 @@ No second reader yet. Seeds, limits and the checks of the outcome are the same.
 - The audit's "it holds no key" took 24 zero bytes of the key file's padding for a piece of the key, and a backup now has such a run. No other piece was in it. It passes over that one piece.
 - The audit's scene `backup` gives `--partial` if `backup` did not exit with 0, since a partial file is now refused without it. That scene was not run again.
 
-## Two stories of crowds that are now expected to fail
+## A look is no wish to move that are now expected to fail
 
 No second reader yet. Their seeds, limits and checks are the same. [Both are open](bug-621-an-upload-passes-for-a-sag.md).
 
@@ -1135,14 +1135,13 @@ No second reader yet.
 - `uplink::copying_takes_over_half_the_uplink_and_leaves_the_router_nearly_empty` allowed 13 of 1,350 datagrams to wait 10 ms at 2 Mbit/s, and 14 did. All 14 were of one bandwidth probe, which fills the router on purpose, and whose length follows the noise.
   The story now leaves a probe's own datagrams out of that figure, and demands that there is at most one probe. Its seeds and limits are the same. A single long probe would have failed it before, and now would not.
 
-## Two stories of crowds
+## A look is no wish to move
 
 No second reader yet.
 
 | test | what changed |
 | --- | --- |
 | `crowds::the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view` | It took any session request for a wish to move. But a bot's `look` is one too: a player looked, stayed under its relay, and was counted as a stray when the coordinator moved it a second later. A request is now forgotten once an order has named the player's old parent, and the move still needs an order of its own. `Starved` counts as before. Its seed and limits are the same. |
-| `crowds::a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload` | It is expected to fail again, for [621](bug-621-an-upload-passes-for-a-sag.md#what-is-left-of-621). Its two messages now share the expected words. Its seeds and limits are the same. |
 ## Three liars' scenes, and an unconfirmed expulsion
 
 No second reader yet.
