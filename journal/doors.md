@@ -72,8 +72,11 @@ Anybody could always step like this, so the work was never dearer than that for 
 ## Found by the outside check
 
 - **780.** The visitor's peer at an earlier door said goodbye on its links. Hosts then kept the link for the leaver, as they do for an installed twin that has votes to hand on, and went on
-  sending into its session until that was idle: 22 s. A visitor's peer now says goodbye only to its cell. A door with altered code can still do it, until its loan lapses.
-  By reading, the same stall can meet whoever plays on while an installed twin quits. That was neither tried nor changed.
+  sending into its session until that was idle: 22 s. The first mend, that a visitor's peer says goodbye only to its cell, cured a closed page, and made a door's pause of 3.7 s *worse*:
+  5 of 10 visitors then waited over 50 s, where 2 had waited 23. The root was that hosts answered a key on the session that had opened last, which may be the woken door's.
+  They now answer under the lent key that spoke last. After that pause 20 of 20 waited 3.0 to 3.4 s, and after a closed page 10 of 10 waited 0.3 to 3.9 s.
+  A door with altered code can still take the answers away, until its loan lapses.
+- **761,** from the test in a browser, had the same root. A page that stayed open while its player came in elsewhere heard nothing, not even that it was fenced.
 - **781.** A peer of a small world stored all whom it had met as contacts, visitors too, and put them into its routing table when it restarted. Births then waited for them as founders.
   They are now left out of what is stored and of the founders, and a key that is heard under a loan leaves the table.
 
@@ -82,8 +85,6 @@ Anybody could always step like this, so the work was never dearer than that for 
 - **760.** In a simulated world of 40 where a fifth have no UDP, one of three doors was paused. Visitors were at the next door after 2.6 to 3.4 s, and in play
   0.3 to 4.1 s after that. Where the rest of the time goes was not traced. A guess: the new peer's lookups wait on the paused door and on the hosts that it carried, which
   the door knows to be down. A door could hand over its own route to the cell.
-- **761.** Hosts answer a key on its newest session. So the peer at the earlier door keeps its sessions and hears nothing, not even that it is fenced. Ending its sessions
-  would make it dial again, and take the answers from the new one until it knew. The page is marked stale, and names both possible causes.
 - **762.** In the benchmark's one run, when the door of all 250 was paused, at least one visitor's action ended as `unknown`, and the benchmark stopped there. It now counts those.
   The cause was not traced: the machine was overloaded, and a door whose threads are late refuses visitors.
 

@@ -148,13 +148,13 @@ test("without WebCrypto a phone plays and reads a sealed letter, and its key mov
   await button(other, "Use this key").tap();
   await say(other, "from the bus");
   await expect.poll(chat).toContain("Di: from the bus");
-  await page.getByText("on another device").first().waitFor();
+  await page.getByText("another tab or on another device").waitFor();
 
   run("Di", "key", "import", join(root, "di.txt"));
   await start("Di", "join", link);
   await expect.poll(() => run("Di", "act", "say", "installed")).toBeTruthy();
   expect(chat()).toContain("Di: installed");
-  await other.getByText("on another device").first().waitFor();
+  await other.getByText("another tab or on another device").waitFor();
 });
 
 test("a page signs no invite, order, action or loan for its door, and no login that it has not allowed", () => {

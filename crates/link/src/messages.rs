@@ -146,12 +146,16 @@ impl Links {
         let Some(slot) = self.link_within(MAX_CALLERS, now, &from) else { return };
         let link = &mut self.table[slot];
         link.is_caller |= is_stranger;
-        if link.lent_key.as_deref() != lent_key.as_ref() {
+        let is_other_key = link.lent_key.as_deref() != lent_key.as_ref();
+        if is_other_key {
             link.lent_key = lent_key.map(Box::new);
         }
         if let Some(leaver) = link.twins.leaver(now).filter(|&leaver| leaver != from.addr) {
             link.twins.ungreeted = is_first.then(|| Box::new(path)).or(link.twins.ungreeted.take());
             return self.transport.prefer(from.id, leaver);
+        }
+        if is_other_key || lent_key.is_some() {
+            self.transport.answer_under(from.id, lent_key);
         }
         link.twins.hear(now, from.addr);
         let is_first = link.twins.ungreeted.take_if(|it| **it == path).is_some() || is_first;

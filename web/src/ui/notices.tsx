@@ -12,8 +12,7 @@ import { awaited, useStatus } from "./status";
 import { SuccessorNotice } from "./successors";
 
 const IS_VISITING = document.body.classList.contains("visiting");
-/** A visitor's door cannot tell the two apart: known issue 761. */
-const UNHEARD = "Its hosts do not answer, or you are playing on another device. Reload the page to play here.";
+const UNHEARD = "Too few of its hosts answer your door. This page carries on by itself when they do.";
 const NO_PEER = IS_VISITING
   ? "Your door is not answering. This page carries on by itself, through another door if there is one."
   : "Your own peer is not answering. This page carries on by itself once the peer is running again.";

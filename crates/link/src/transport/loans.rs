@@ -39,6 +39,13 @@ impl Transport {
         Ok(())
     }
 
+    /// Of two doors that speak for a visitor, the one that spoke last is answered. The one that called last may be gone.
+    pub fn answer_under(&mut self, peer: PeerId, lent_key: Option<PeerId>) {
+        if let Some(sessions) = self.peers.get_mut(&peer) {
+            sessions.sort_by_key(|&id| self.loans.key_of(id) == lent_key);
+        }
+    }
+
     pub fn renew_loan(&mut self, peer: PeerId, loan: Loan) {
         for id in self.peers.get(&peer).into_iter().flatten() {
             if let Some(held) = self.loans.by_session.get_mut(id)

@@ -190,7 +190,6 @@ fn an_action_that_is_repeated_at_another_door_is_applied_once_and_the_old_door_i
 }
 
 #[test]
-#[should_panic(expected = "known issue 761: the earlier page is not told")]
 fn a_page_that_stays_open_is_told_that_its_player_has_come_in_by_another_door() {
     let mut world = world(0);
     let old = visitor(&mut world, DOORS[0]);
@@ -200,7 +199,7 @@ fn a_page_that_stays_open_is_told_that_its_player_has_come_in_by_another_door() 
     time_to_play(&mut world, new);
     world.run_for(secs(20));
     let is_told = world.status(old).waiting.iter().any(|it| it.cause == protocol::Cause::PlayingElsewhere);
-    assert!(is_told, "known issue 761: the earlier page is not told");
+    assert!(is_told);
 }
 
 #[test]
