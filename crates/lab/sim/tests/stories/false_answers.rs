@@ -83,8 +83,8 @@ fn a_player_who_is_sent_after_its_avatar_to_the_wrong_cell_finds_its_way_back() 
 #[should_panic(expected = "known issue K62: its route is diverted")]
 fn so_it_does_if_that_is_its_home_or_its_own_cell_and_the_liar_votes_there_too() {
     let (_, _, own, _) = at_play();
-    let finds_both = finds_its_way_back_from(|home| home) && finds_its_way_back_from(|_| own);
-    assert!(finds_both, "known issue K62: its route is diverted");
+    let found = [finds_its_way_back_from(|home| home), finds_its_way_back_from(|_| own)];
+    assert!(found == [true; 2], "known issue K62: its route is diverted");
 }
 
 #[test]

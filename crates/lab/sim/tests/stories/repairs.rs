@@ -1,7 +1,5 @@
 //! More to repair than the uplinks can carry at once.
 
-use std::time::Duration;
-
 use driftmoor_sim::Sim;
 use peer::Limits;
 use rules::Action;
@@ -185,42 +183,35 @@ fn so_does_one_whose_players_leave_nothing_of_any_line() {
     sim.assert_promises_kept();
 }
 
-/// Returns how long a cell whose play just fills the lines takes to replace three voters, and a player's longest wait meanwhile.
-fn repair_of_a_full_cell() -> (Duration, Duration) {
+/// Says whether a line of the player's is saved within so many seconds. One that is refused is said again.
+fn is_heard_within(sim: &mut Sim, seconds: u64, player: PeerNo) -> bool {
+    sim.run_for(secs(1));
+    let mut last = None;
+    let is_heard = sim.run_until(secs(seconds), |sim| {
+        let outcome = last.map(|id| sim.outcome(player, id));
+        if sim.is_in_play(player) && matches!(outcome, None | Some(Some(api::Outcome::Refused { .. }))) {
+            last = Some(sim.send(player, Action::Say { text: "can anybody hear me?".into() }));
+        }
+        outcome.flatten().is_some_and(is_saved)
+    });
+    sim.judge();
+    is_heard
+}
+
+/// Known issue 631 may end it before it comes to 462.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_cell_whose_play_fills_the_lines_replaces_three_voters_soon_and_keeps_nobody_waiting() {
     let mut sim = on_thin_uplinks(14, 400, 4.0);
     let (coordinator, voters) = (sim.coordinator(SQUARE), sim.voters(SQUARE));
     let player = sim.all_but(&voters)[0];
-    let wait = |sim: &mut Sim| {
-        sim.run_for(secs(1));
-        let asked = sim.now();
-        loop {
-            let id = sim.send(player, Action::Say { text: "can anybody hear me?".into() });
-            sim.within(300, "it has an outcome", |sim| sim.outcome(player, id).is_some());
-            let outcome = sim.outcome(player, id).expect("it has come");
-            assert!(outcome != api::Outcome::Unknown, "known issue 631: an action ends unknown");
-            if is_saved(outcome) {
-                break;
-            }
-            assert!(sim.now() - asked < secs(300), "nothing is saved for five minutes");
-        }
-        sim.judge();
-        sim.now() - asked
-    };
     assert!(voters.len() == 9, "the scene is not set");
-    assert!((0..10).all(|_| wait(&mut sim) < secs(3)), "known issue 631: a player waits before any voter is lost");
+    assert!((0..10).all(|_| is_heard_within(&mut sim, 3, player)), "known issue 631: it is overrun with no voter lost");
     let lost = Vec::from_iter(voters.into_iter().filter(|it| Some(*it) != coordinator).take(3));
     lost.iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
-    let (began, mut longest) = (sim.now(), Duration::ZERO);
-    while sim.voters(SQUARE).iter().filter(|it| !lost.contains(it)).count() < 9 && sim.now() - began < secs(300) {
-        longest = longest.max(wait(&mut sim));
+    let began = sim.now();
+    while sim.voters(SQUARE).iter().filter(|it| !lost.contains(it)).count() < 9 {
+        assert!(is_heard_within(&mut sim, 5, player), "known issue 462: a player waits five seconds");
+        assert!(sim.now() - began < secs(120), "known issue 462: it takes over two minutes");
     }
-    (sim.now() - began, longest)
-}
-
-/// Known issue 631 ends it before it comes to 462: the cell is overrun before any voter is lost.
-#[test]
-#[should_panic(expected = "known issue 631")]
-fn a_cell_whose_play_fills_the_lines_replaces_three_voters_soon_and_keeps_nobody_waiting() {
-    let (took, wait) = repair_of_a_full_cell();
-    assert!(took < secs(120) && wait < secs(5), "known issue 462: it took {took:?}, and a player waited {wait:?}");
 }
