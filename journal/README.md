@@ -26,6 +26,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [574: the last to quit lacked votes](bug-574-overlapping-goodbyes.md)
 - [Rationing the processor in the lab](lab-cores.md)
 - [The outside check of protocol 24](outside-check-of-protocol-24.md)
+- [The outside check of doors, upkeep and backups](outside-check-of-doors-and-upkeep.md)
 - [The checker: strict with evidence, silent without](checker.md)
 - [Congestion beyond our own line: loss must make a peer send less](congestion.md)
 - [What trouble makes a peer send](storms.md)
