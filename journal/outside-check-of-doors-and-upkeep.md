@@ -101,3 +101,8 @@ KNOWN-ISSUES.md has a row for 621 again, but the test that it names is not an ex
 
 A release build, and deadlines on a quiet machine. The browser's page, certificates, proxies, full doors, lapsed loans and cuts of TCP. Bans and probation of visitors. Thaws, routers, wrong clocks and more than 41 peers online.
 `--backup-to`, `--restore-from`, `follow`, damaged or pruned backups, full disks, and worlds of over 413 cells. Whether an absent client's avatar leaves play on time, and whether an idle peer rests. The suites in `audit/` were not run.
+
+## What followed
+
+K10 and 601 are listed as open again, and the gate's 11 s as 724. The test of 462 and 631 names those bugs, both cases of K62 run, and the page's test presses Enter. Nobody has read those three again.
+The tests of `uplink` and `short_cuts` are as the reader found them.
