@@ -51,3 +51,10 @@ The freeze needs a first machine that votes alone in one cell and as one of a pa
 **Test.** `twins::nor_does_one_that_stood_in_…`, on 19 seeds, was the expected failure.
 
 **Left.** The stalls. And a friend cannot wait for a cell that it has never heard of, such as one that the first machine gave birth to in those seconds. One that restarts forgets whose confirmation it was withholding. The random runs were not repeated.
+
+## 735: an old disk in a shrunken world
+
+`old_folders::so_it_does_in_a_world_that_has_shrunk` passed at `aeed8d94`, and is now an expected failure with the same seed and limits. The old disk returns and takes over five cells, in which it then votes alone. The friend's own cell saves nothing for 90 s.
+
+By reading, the cause is `withholds_seat`: the friend refuses a seat in a pair to whoever votes alone elsewhere, and expects soon to vote there too, which here it does not. That has not been confirmed.
+A mend to model first: withhold the seat only while the asker does not itself run those cells.

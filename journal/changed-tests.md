@@ -1151,3 +1151,6 @@ No second reader yet.
 - `false_answers::a_player_who_is_sent_after_its_avatar_to_the_wrong_cell…` tried seven cells, of which one was the player's own. There the liar's huge epoch diverts the route, which is K62, and whether it does so flipped with each change of timing.
   That case has moved to K62's expected failure. **So the story is looser by one case of seven.**
 - `repairs::a_cell_whose_play_fills_the_lines…` is an expected failure for 631. It had come to expect only that its scene was not set. It now fails at the first wait that is over its limit, and names 631 or 462. Its limits are the same.
+- The two stories of `laggards` about a laptop churned whoever was listed first, and seven of the nine old voters now outlasted that. The old log was then rightly erased, not put to sleep, so the scene was not set. They churn each voter in turn.
+- K76's expected failure first demanded a calm crowd within 300 ms, and that now takes 361. This is a regression, untraced, with its own expected failure as 734. K76 is measured against the calm figure.
+- `old_folders::so_it_does_in_a_world_that_has_shrunk` has become the expected failure of 735.

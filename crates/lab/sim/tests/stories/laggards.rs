@@ -127,9 +127,10 @@ fn wakes_after_a_night_of_churn(is_that_peer_silent: bool) {
         sim.run_for(secs(1));
     };
     sim.run_for(secs(10));
-    for _ in 0..36 {
-        let oldest = sim.voters(CELL)[0];
-        come_and_go(&mut sim, oldest);
+    // Each in turn, since one who returns may take its old place again.
+    for round in 0..36 {
+        let voters = sim.voters(CELL);
+        come_and_go(&mut sim, voters[round % voters.len()]);
     }
     sim.restart(former);
     sim.within(120, "its old log sleeps", |sim| !stored::sleeping(&sim.shelf(former, CELL)).is_empty());

@@ -55,12 +55,18 @@ fn so_does_a_crowd_on_poor_lines() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 734")]
+fn so_does_a_crowd_on_shared_lines_while_nobody_uploads() {
+    let ms = figure(SHARED_LINE, CROWD, "bystander_seen_ms.p99");
+    assert!(ms <= 300.0, "known issue 734: {ms} ms");
+}
+
+#[test]
 #[should_panic(expected = "known issue K76")]
 fn so_does_a_crowd_in_whose_coordinators_home_somebody_uploads() {
     let calm = figure(SHARED_LINE, CROWD, "bystander_seen_ms.p99");
-    assert!(calm <= 300.0, "the scene is not set: {calm} ms");
     let upload =
         "[[event]]\nat = '15s'\nkind = 'upload'\nfor = '15s'\nwho = { of = 'coordinators', cell = 'crowd', count = 1 }";
     let ms = figure(SHARED_LINE, &format!("{CROWD}\n{upload}"), "bystander_seen_ms.p99");
-    assert!(ms <= 300.0, "known issue K76: {ms} ms");
+    assert!(ms <= calm.max(300.0), "known issue K76: {ms} ms");
 }
