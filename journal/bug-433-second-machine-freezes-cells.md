@@ -52,9 +52,11 @@ The freeze needs a first machine that votes alone in one cell and as one of a pa
 
 **Left.** The stalls. And a friend cannot wait for a cell that it has never heard of, such as one that the first machine gave birth to in those seconds. One that restarts forgets whose confirmation it was withholding. The random runs were not repeated.
 
-## 735: an old disk in a shrunken world
+## That attempt went out again
 
-`old_folders::so_it_does_in_a_world_that_has_shrunk` passed at `aeed8d94`, and is now an expected failure with the same seed and limits. The old disk returns and takes over five cells, in which it then votes alone. The friend's own cell saves nothing for 90 s.
+It is `b3e8f014`. It ended the freeze on 19 seeds, and broke two cases that had been mended:
 
-By reading, the cause is `withholds_seat`: the friend refuses a seat in a pair to whoever votes alone elsewhere, and expects soon to vote there too, which here it does not. That has not been confirmed.
-A mend to model first: withhold the seat only while the asker does not itself run those cells.
+- `old_folders::so_it_does_in_a_world_that_has_shrunk`. An old disk returns and votes alone in five cells. Its friend then withholds its seats in the others, and saved nothing in 90 s.
+- The swarm's scenario 1050003366. A wiped peer had voted alone in cells that are lost, and so never got its seat back in a pair that could have gone on.
+
+Both pass without it, so **433 is open, with its expected failure as before.** The rule took every asker for a second machine. One that is the first machine, wiped or set back, needs the seat.

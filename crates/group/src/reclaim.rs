@@ -30,10 +30,6 @@ impl Message {
         self.bounce(false).map(|vacant| Self { body: Body::Reclaim, ..vacant })
     }
 
-    pub fn is_reclaim(&self) -> bool {
-        matches!(self.body, Body::Reclaim)
-    }
-
     /// Whether its sender asks to be confirmed, and is in doubt, as one is that has taken its seat back.
     pub fn is_of_a_doubted_disk(&self) -> bool {
         matches!(self.body, Body::Confirm { disk: crate::restart::DiskClaim::Doubted })
@@ -70,11 +66,6 @@ impl Group {
             && message.config > self.config().index
             && message.snapshot().is_none_or(|snapshot| snapshot.config.index > self.applied())
             && self.relation_to(message) != Relation::Forked
-    }
-
-    /// Whether `peer` may be the only voter, by the applied configuration or by a change that is logged.
-    pub fn may_rest_on(&self, peer: PeerId) -> bool {
-        self.configs().iter().any(|config| config.voters().map(|it| it.contact.id).eq([peer]))
     }
 
     /// A voter only keeps its seat. The parent that should wake it may be frozen, and there is no coordinator to send a snapshot.

@@ -38,10 +38,7 @@ impl Host {
         if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
             return;
         }
-        if message.passes_for_another(from.id)
-            || self.withholds_seat(from.id, cell, &message)
-            || self.ignores_a_twin(&env.net, from.id, cell, &message)
-        {
+        if message.passes_for_another(from.id) || self.ignores_a_twin(&env.net, from.id, cell, &message) {
             return;
         }
         self.note_who_is_seated(&mut env.net, from.id, cell, &message);

@@ -57,7 +57,6 @@ pub(crate) struct Host {
     restoring: Restoring,
     called_seats: CalledSeats,
     ignored_twins: BTreeSet<PeerId>,
-    withheld_seats: BTreeSet<(PeerId, CellId)>,
     snapshots: PendingSnapshots,
     bequests: Bequests,
     weight_of_the_unborn: usize,

@@ -457,9 +457,7 @@ fn one_of_two_voters_gets_its_seats_back_from_a_stranger_to_its_original_folder(
 }
 
 /// Bo's original remembers so many that it does not believe everybody, and so has to look for witnesses against Cy.
-/// Known issue 735: Cy's cell waits.
 #[test]
-#[should_panic(expected = "not within 90 s: p38 has something saved")]
 fn so_it_does_in_a_world_that_has_shrunk() {
     let mut sim = world_of(2);
     let guests = Vec::from_iter((0..36).map(|_| sim.join(ANN)));

@@ -23,30 +23,6 @@ impl Host {
         is_ignored
     }
 
-    /// Whether `from` asks for its seat in a pair, while it is the only voter of another cell. If it runs that, we soon vote there too.
-    ///
-    /// If the pair went on with this machine, that disk would come back to find a later log in its own name. It could not tell
-    /// that from a later copy of itself, and would never open the cells in which it votes alone.
-    ///
-    /// A learner that knows of no such cell may give it the seat, so the other voter does not confirm it either.
-    pub(in crate::host) fn withholds_seat(&mut self, from: PeerId, cell: CellId, message: &group::Message) -> bool {
-        let has_it_from_another = message.is_of_a_doubted_disk() && self.withheld_seats.contains(&(from, cell));
-        if !message.is_reclaim() && !has_it_from_another {
-            return false;
-        }
-        let is_in_a_pair = |group: &group::Group| {
-            group.config().on_peer(from).is_some_and(|it| group.config().depends_on(it.id)) && !group.may_rest_on(from)
-        };
-        let is_withheld = self.replicas.get(&cell).is_some_and(|it| is_in_a_pair(&it.group))
-            && self.replicas.values().any(|it| it.group.may_rest_on(from));
-        if is_withheld {
-            self.withheld_seats.insert((from, cell));
-        } else {
-            self.withheld_seats.remove(&(from, cell));
-        }
-        is_withheld
-    }
-
     /// An idle group would not find out by itself which machine is left.
     pub(in crate::host) fn greet_former_twins(&mut self, net: &Net) {
         let single = self.ignored_twins.extract_if(.., |&peer| !net.links.may_have_a_twin(net.now, peer));
