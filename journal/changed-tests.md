@@ -1153,3 +1153,5 @@ No second reader yet.
 - `repairs::a_cell_whose_play_fills_the_lines…` is an expected failure for 631. It had come to expect only that its scene was not set. It now fails at the first wait that is over its limit, and names 631 or 462. Its limits are the same.
 - The two stories of `laggards` about a laptop churned whoever was listed first, and seven of the nine old voters now outlasted that. The old log was then rightly erased, not put to sleep, so the scene was not set. They churn each voter in turn.
 - K76's expected failure first demanded a calm crowd within 300 ms, and that now takes 361. This is a regression, untraced, with its own expected failure as 734. K76 is measured against the calm figure.
+- `repairs::so_does_one_whose_players_leave_nothing_of_any_line` passed at `64cb6d65`, and has become an expected failure of 462 with the same seed and limits. The mend of 732 came in between, and is the likely cause.
+- `a_log_needs_no_scrub_until_somebody_has_written_it` is new, and failed under Wine. It now runs only on Unix. Which of its three changes Wine does not show is not known.

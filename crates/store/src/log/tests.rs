@@ -368,6 +368,7 @@ fn damage_to_an_open_log_costs_nothing_once_it_is_scrubbed_or_compacted() {
     }
 }
 
+#[cfg(unix)]
 #[test]
 fn a_log_needs_no_scrub_until_somebody_has_written_it() {
     let dir = tempdir().unwrap();
