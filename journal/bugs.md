@@ -278,3 +278,5 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
   rung of many peers to a machine must leave room.
 - **A stale host whose fellows never come back** can hold up a lone voter for most of a minute: see `suspects.md`.
 - **A live festival on many machines ends with a cell or two counted as frozen.** There that figure counts failed audits. In the run that we traced, the cell had a running coordinator, and 29 other cells also failed a first audit on the busy machines.
+
+- **736:** a player whose own peer coordinated, and lied that a login of the highest number had fenced it, asked again within the same turn for ever. The swarm's seeds 1700000000 and 1700000010 never ended. It now waits before it asks again.

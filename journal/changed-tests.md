@@ -1154,4 +1154,4 @@ No second reader yet.
 - The two stories of `laggards` about a laptop churned whoever was listed first, and seven of the nine old voters now outlasted that. The old log was then rightly erased, not put to sleep, so the scene was not set. They churn each voter in turn.
 - K76's expected failure first demanded a calm crowd within 300 ms, and that now takes 361. This is a regression, untraced, with its own expected failure as 734. K76 is measured against the calm figure.
 - `repairs::so_does_one_whose_players_leave_nothing_of_any_line` passed at `64cb6d65`, and has become an expected failure of 462 with the same seed and limits. The mend of 732 came in between, and is the likely cause.
-- `a_log_needs_no_scrub_until_somebody_has_written_it` is new, and failed under Wine. It now runs only on Unix. Which of its three changes Wine does not show is not known.
+- `a_log_needs_no_scrub_until_somebody_has_written_it` is new, and failed under Wine. There it now leaves out its third change, the removal of the open file. The other two pass.

@@ -137,8 +137,10 @@ impl Player {
                 self.check(env, self.cell().unwrap_or(cell), from, Assertion::Fenced(self.login))
             }
             Answer::Fenced(login) if concerned && login.bars(self.login) && !self.logged_in => {
+                // No login outdoes the highest number, and our own coordinator would say so again within this very turn.
+                let is_futile = login.number == u32::MAX && from.id == env.net.me.id;
                 self.login.number = login.number.saturating_add(1);
-                self.request_session_at(now);
+                self.request_session_at(if is_futile { now + REQUEST_AGAIN } else { now });
             }
             // They may be of another history, or from before the login that has fenced this one.
             Answer::InTransit(..) | Answer::StaleRead { .. } if self.checks.are_open() => {}

@@ -368,7 +368,6 @@ fn damage_to_an_open_log_costs_nothing_once_it_is_scrubbed_or_compacted() {
     }
 }
 
-#[cfg(unix)]
 #[test]
 fn a_log_needs_no_scrub_until_somebody_has_written_it() {
     let dir = tempdir().unwrap();
@@ -379,13 +378,14 @@ fn a_log_needs_no_scrub_until_somebody_has_written_it() {
         &|log| log.segment.file.write_all_at(b"damage", START).unwrap(),
         &|_| fs::remove_file(&path).unwrap(),
     ];
-    for change in changes {
+    // Wine goes on showing a removed file until its last handle is closed.
+    for (number, change) in changes.into_iter().enumerate().take(if cfg!(windows) { 2 } else { 3 }) {
         (0..2).for_each(|_| log.scrub().unwrap());
         assert!(log.is_as_last_scrubbed());
         // Longer than a tick of the clock by which files are dated.
         thread::sleep(std::time::Duration::from_millis(30));
         change(&mut log);
-        assert!(!log.is_as_last_scrubbed());
+        assert!(!log.is_as_last_scrubbed(), "change {number}");
     }
 }
 
