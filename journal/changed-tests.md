@@ -1155,3 +1155,4 @@ No second reader yet.
 - K76's expected failure first demanded a calm crowd within 300 ms, and that now takes 361. This is a regression, untraced, with its own expected failure as 734. K76 is measured against the calm figure.
 - `repairs::so_does_one_whose_players_leave_nothing_of_any_line` passed at `64cb6d65`, and has become an expected failure of 462 with the same seed and limits. The mend of 732 came in between, and is the likely cause.
 - `a_log_needs_no_scrub_until_somebody_has_written_it` is new, and failed under Wine. There it now leaves out its third change, the removal of the open file. The other two pass.
+- The swarm's test of liars now excuses one false alarm of two histories, in seed 1700000023 alone, as 737. **That is looser by that seed.**

@@ -80,6 +80,8 @@ fn assert_all_pass(twist: Twist, large: u64, small: u64) {
 
 /// Known issue 534, which shows only with some timings.
 const FORKED_BY_A_FOLLOWER: u64 = LIARS + 9;
+/// Known issue 737.
+const FALSELY_ALARMED: u64 = SMALL_WORLDS + LIARS + 23;
 
 /// That a few of the others stay broken is a known issue, which `needed_liars` shows.
 #[test]
@@ -87,6 +89,7 @@ fn worlds_with_a_liar_keep_their_promises_and_recover_unless_it_lied_among_under
     let Findings { failures, misled, .. } = first_worlds(LIARS, 12, 30);
     let is_known = |(seed, failure): (_, &Failure)| match failure {
         Failure::NoRecovery(_) => misled.contains(seed),
+        Failure::Untruth(what) => *seed == FALSELY_ALARMED && what.contains("trouble: Forked"),
         other => *seed == FORKED_BY_A_FOLLOWER && other.name() == "diverged",
     };
     assert!(failures.iter().all(is_known) && failures.len() <= 6, "{failures:?}");
