@@ -135,6 +135,9 @@ fn test_in_real_time() -> Result<()> {
     if let Err(error) = routers {
         eprintln!("SKIPPED: the tests across the kernel's NAT: {error}");
     }
+    if let Err(error) = need("an ACME server", "pebble openssl", || has("pebble") && has("openssl")) {
+        eprintln!("SKIPPED: the test of a door's certificate: {error}");
+    }
     run(&mut tests("group(real-time)")?)
 }
 
