@@ -280,3 +280,6 @@ With the fix, the 56 tests of `node/tests/processes` passed 20 runs of 20, four 
 - **A live festival on many machines ends with a cell or two counted as frozen.** There that figure counts failed audits. In the run that we traced, the cell had a running coordinator, and 29 other cells also failed a first audit on the busy machines.
 
 - **736:** a player whose own peer coordinated, and lied that a login of the highest number had fenced it, asked again within the same turn for ever. The swarm's seeds 1700000000 and 1700000010 never ended. It now waits before it asks again.
+- **575** is in [upkeep.md](upkeep.md). No cell is silent any more, but its script's 150 s for three voters everywhere were met once and missed once.
+- **576 and 577** are in [a-fraction-of-the-cost.md](a-fraction-of-the-cost.md), and **578 to 581** in [port-mapping.md](port-mapping.md). The corrected count of the DHT's bytes was not measured again.
+- **582:** the handler for a request to stop is now installed before the start. A start that has not finished two seconds after such a request ends the process. Only its script tests that.
