@@ -31,6 +31,7 @@ PARTS = {
     "overlap-branch": ["overlap.py", "--peers=14", "--branch=12", "--always-on=2", "--scenes", "volley", "mass_goodbye", "late_removal"],
     "overlap-mixed": ["overlap.py", "--peers=8", "--cells=16", "--lag=10", "--mixed=2", "--scenes", "patches", "shuttles", *AMONG_FRIENDS],
     "single-small": ["run.py", "--peers=4", "--cells=16", "--rate=15"],
+    "visitors": ["overlap.py", "--peers=7", "--cells=16", "--visitors=6"],
 }
 VERDICTS = {0: "held", 1: "VIOLATED"}
 

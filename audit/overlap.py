@@ -26,7 +26,7 @@ from pathlib import Path
 
 import record
 import run
-from overlapping import backups, comings, crashes, disks, orders, shortcuts, stretches, thaws  # noqa: F401 (they add to SCENES)
+from overlapping import backups, comings, crashes, disks, orders, shortcuts, stretches, thaws, visitors  # noqa: F401 (they add to SCENES)
 from overlapping.falsify import doctor
 from overlapping.judge import judge
 from overlapping.scene import SCENES
@@ -41,7 +41,8 @@ def thaw_option(options):
 
 
 async def play(world, options):
-    schedule = options.scenes or random.Random(options.seed).sample(list(SCENES), len(SCENES))
+    usual = [name for name in SCENES if (name in visitors.SCENES) == bool(options.visitors)]
+    schedule = options.scenes or random.Random(options.seed).sample(usual, len(usual))
     schedule = sorted(schedule, key=lambda name: (name != "earlier_folders", name != "rival_births"))  # These need a young world.
     world.recorder.note("run", seed=options.seed, peers=options.peers, thaws=options.thaws, schedule=schedule)
     world.peers.append(world.new_peer())
@@ -53,6 +54,8 @@ async def play(world, options):
     await sleep(8)
     try:
         await world.settle()
+        if options.visitors:
+            await world.invite_visitors(options.visitors)
         for number, name in enumerate(schedule):
             if options.minutes and world.recorder.now() > 60 * options.minutes:
                 break
@@ -63,7 +66,9 @@ async def play(world, options):
             await world.heal(rng)
     except Stuck as why:
         world.recorder.note("stuck", why=str(why))
-    players = [peer.player for peer in world.peers]
+    players = [peer.player for peer in world.peers + world.visitors]
+    for peer in world.everybody:
+        peer.player.playing = False  # Also those whom a scene had set aside when it got stuck.
     await run.stop_playing(players, world.recorder)
     await run.read_back(players, world.recorder, options.cells)
     await within(20, asyncio.gather(*(player.ask("peek") for player in players)))
@@ -75,7 +80,7 @@ async def play(world, options):
 
 async def drive(options, root):
     recorder = record.Recorder(root / "logs.jsonl.gz")
-    world = World(options, root, recorder)
+    world = (visitors.VisitedWorld if options.visitors else World)(options, root, recorder)
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         asyncio.get_running_loop().add_signal_handler(number, asyncio.current_task().cancel)
     jobs = (play(world, options), world.watch_processes(), world.watch_machine(), world.watch_status())
@@ -103,13 +108,14 @@ def main():
     parser.add_argument("--lag", type=float, default=0, metavar="MS", help="the mean delay of a packet, which widens every race")
     parser.add_argument("--hidden", type=int, default=0, metavar="N", help="so many peers in four are behind a router")
     parser.add_argument("--branch", type=int, default=0, metavar="N", help="so many peers come by one invite")
+    parser.add_argument("--visitors", type=int, default=0, metavar="N", help="so many more play through three of the peers, as doors")
     parser.add_argument("--peer-option", action="append", default=[], metavar="O", help="as in --peer-option=--max-upload=2mbit")
     parser.add_argument("--thaws", action="store_true", help="found the world with `new --thaws`")
     parser.add_argument("--scenes", nargs="+", choices=list(SCENES), metavar="S", help=f"default: each of {', '.join(SCENES)}")
     parser.add_argument("--minutes", type=float, help="begin no scene after this long")
     parser.add_argument("--binary", default=os.environ.get("DRIFTMOOR"), help="default: $DRIFTMOOR")
     parser.add_argument("--earlier", default=os.environ.get("DRIFTMOOR_EARLIER"), help="an earlier release, for `earlier_folders`")
-    parser.add_argument("--mixed", type=int, default=0, metavar="N", help="so many peers in four stay on that release, the founder too")
+    parser.add_argument("--mixed", type=int, default=0, metavar="N", help="so many peers in four run this program, the founder too, and the rest --next")
     parser.add_argument("--next", default=os.environ.get("DRIFTMOOR_NEXT"), help="driftmoor-next, for `release`")
     parser.add_argument("--sync", type=int, default=5, metavar="MS", help="what each sync takes beyond the disk's own time")
     parser.add_argument("--out", type=Path, help="keep the record and the peers' logs here")
@@ -121,11 +127,15 @@ def main():
         return judge(options.check) if options.check else doctor(options.doctor)
     if not options.binary:
         parser.error("name the peer's program in DRIFTMOOR")
-    if options.mixed and not options.earlier:
-        print("NOT CHECKED: two releases side by side, which takes --earlier")
+    if options.mixed and not options.next:
+        print("NOT CHECKED: two releases side by side, which takes --next")
         return 0
-    if options.scenes and "earlier_folders" not in options.scenes and not options.mixed:
+    if options.mixed:  # Only releases that differ in nothing but the game's rules play together.
+        options.earlier, options.binary = options.binary, options.next
+    if options.visitors or options.scenes and "earlier_folders" not in options.scenes and not options.mixed:
         options.earlier = None
+    if options.visitors:
+        visitors.enter_namespace()
     with tempfile.TemporaryDirectory(prefix="driftmoor-overlap-") as root:
         root = Path(root)
         try:

@@ -17,6 +17,7 @@ UNDER_WAY = 4
 MOST_BUILDINGS = 6  # Far from any cap, so that no chest crumbles with things in it.
 HOT_CELLS = 3
 LONGEST = 16_000  # The largest writing, by docs/SECURITY.md.
+OVERDUE = 10  # An avatar remembers 40 outcomes, so one in doubt is retried once so many actions have followed it.
 MURAL_TRIES = 60  # A second apart, so as to outlast any fault.
 MIX = {
     "gather": 22, "craft": 9, "build": 4, "drop": 4, "pick_up": 6, "put": 5, "take": 5, "offer": 5, "accept": 8,
@@ -77,10 +78,13 @@ class Player:
             self._act()
             self.ask("look")
 
+    async def _connect(self):
+        return await ws.connect(self.peer.url())
+
     async def _stay_connected(self):
         while True:
             try:
-                socket = await ws.connect(self.peer.url())
+                socket = await self._connect()
             except OSError:
                 await asyncio.sleep(0.1)
                 continue
@@ -148,6 +152,8 @@ class Player:
                 self.decided.append(action_id)
             if outcome == "saved":
                 self.last_saved = max(self.last_saved, action_id)
+            for overdue in sorted(self.in_doubt.intersection(list(self.actions)[:-OVERDUE])):
+                self.retry(overdue)
         elif outcome == "unknown" and action_id not in self.decided:
             self.in_doubt.add(action_id)
         # One that has fallen far behind stays unknown for good.

@@ -10,6 +10,7 @@ sys.dont_write_bytecode = True
 
 import argparse
 import asyncio
+import os
 import random
 import shutil
 import signal
@@ -170,7 +171,7 @@ def main():
     parser.add_argument("--rate", type=float, default=5, help="what each player does in a second (default 5)")
     parser.add_argument("--faults", nargs="+", metavar="F", help=f"default: all of {', '.join(FAULTS)}; "
                         f"or in a small world {', '.join(small.FAULTS)}")
-    parser.add_argument("--binary", help="default: build target/release/driftmoor")
+    parser.add_argument("--binary", default=os.environ.get("DRIFTMOOR"), help="default: $DRIFTMOOR, or else build one")
     parser.add_argument("--out", type=Path, help="keep the record and logs here (default: out/audit-SEED, on a violation)")
     options = parser.parse_args()
     if unknown := set(options.faults or ()) - set(small.FAULTS if options.peers in small.PEERS else FAULTS):

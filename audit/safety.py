@@ -9,7 +9,9 @@ import re
 from collections import Counter, defaultdict
 
 from history import CROSSINGS
+from items import items_are_conserved
 from mirror import HomesteadMirror, ids, item_id, split
+from order import actions_keep_their_order
 
 EVENT_OF = {
     "walk": "walked", "gather": "gathered", "craft": "craft_begun", "build": "built", "drop": "dropped",
@@ -227,62 +229,6 @@ def refused_retries_stay_refused(h):
                 yield f"a retry of action {action.id} was refused, yet it is saved", *evidence, *(h.events[p][0] for p in action.events)
 
 
-def items_are_conserved(h):
-    """Every item is made once, and ends in one place or is used up once."""
-    kinds, made, used, places, costs = {}, {}, {}, {}, defaultdict(Counter)
-    for entry, cell, event in h.events.values():
-        name, e = split(event["event"])
-        if name in ("gathered", "craft_begun"):
-            if e["item"]["id"] in made:
-                yield f"item {e['item']['id']} was made twice", made[e["item"]["id"]], entry
-            made[e["item"]["id"]] = entry
-            kinds[e["item"]["id"]] = (e["item"]["kind"], entry)
-        for item in ids(e.get("used", ())) | ids(filter(None, [e.get("blown_away")])):
-            if item in used:
-                yield f"item {item} was used up twice", used[item], entry
-            used[item] = entry
-        if "used" in e:
-            costs[e.get("design") or e["item"]["kind"]] |= Counter(item["kind"] for item in e["used"])
-    for entry in h.scenes:
-        satchel = entry["m"]["scene"]["satchel"]
-        for item in satchel["items"] + [craft["item"] for craft in satchel["crafts"]]:
-            kinds[item["id"]] = (item["kind"], entry)
-    for entry in h.audits:
-        held = [item for item, _ in entry["m"]["audit"]["ledger"]["items"]]
-        kinds.update((item["id"], (item["kind"], entry)) for item in held)
-        for item, count in Counter(item["id"] for item in held).items():
-            if count > 1:
-                yield f"item {item} is in one cell {count} times", entry
-    if not h.final or len(h.final) < h.notes["final"][0]["cells"]:
-        return  # `recovers` reports that.
-    for cell, entry in h.final.items():
-        for item in ids(item for item, _ in entry["m"]["audit"]["ledger"]["items"]):
-            if other := places.get(item) or used.get(item):
-                yield f"item {item} is in cell {cell}, and also elsewhere or used up", other, entry
-            places[item] = entry
-    # An action whose event nobody saw may have used things up. It is allowed what the same recipe was seen to cost.
-    unseen = [a for a in h.actions.values() if a.may_have_happened and not a.events]
-    recipes = [a.fields.get("kind") or a.fields["design"] for a in unseen if a.name in ("craft", "build")]
-    allowed = sum((costs[recipe] for recipe in recipes if recipe in costs), Counter())
-    wild = UNSEEN_RECIPE * sum(recipe not in costs for recipe in recipes)
-    wild += sum(a.name == "drop" for a in unseen) * any(e["blown_away"] for _, _, e in h.named("dropped"))
-    missing = {item: kinds[item] for item in kinds if item not in places and item not in used}
-    h.examined["items_are_conserved"] += len(kinds)
-    excess = Counter(kind for kind, _ in missing.values()) - allowed
-    if sum(excess.values()) > wild:
-        lost = [item for item in missing if missing[item][0] in excess]
-        yield f"{dict(excess)} vanished, among {lost}", *(missing[item][1] for item in lost[:3])
-    makers = [a for a in h.actions.values() if a.name in ("gather", "craft")]
-    total = len(set(kinds) | set(used))
-    least, most = sum(a.happened for a in makers) - sum(allowed.values()) - wild, sum(a.may_have_happened for a in makers)
-    if not least <= total <= most:
-        yield f"{total} items have existed, but the outcomes allow {least} to {most}", h.notes["final"][0]
-
-
-# The most that a recipe is taken to cost if it was never once seen made.
-UNSEEN_RECIPE = 3
-
-
 def avatars_are_in_one_place(h):
     """A key is born once, arrives only as it departed, and ends in one cell with no crossing left open."""
     departures = Counter((e["player"], cell, e["to"], frozenset(e["items"])) for _, cell, e in h.named("departed"))
@@ -353,5 +299,5 @@ def a_login_fences_the_old(h):
 CHECKS = [
     saved_means_saved, logbooks_hold_what_was_written, one_history, views_are_sums_of_events, no_gaps,
     never_backward, unmarked_views_are_fresh, outcomes_are_true, refused_retries_stay_refused, items_are_conserved,
-    avatars_are_in_one_place, no_majority_no_writes, a_login_fences_the_old,
+    avatars_are_in_one_place, no_majority_no_writes, a_login_fences_the_old, actions_keep_their_order,
 ]  # fmt: skip

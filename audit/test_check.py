@@ -133,7 +133,7 @@ class Story:
         view = {"avatars": avatars, "ground": [], "buildings": [], "chat": [{"text": t} for t in chat], "pages": [], "homestead": None, "terrain": []}
         return {
             "cell": cell, "epoch": 1, "version": self.versions[cell], "stale": None, "coordinator": "A",
-            "view": {**view, "mural": mural}, "mural": "AAEC" if mural else "",
+            "view": {**view, "mural": mural, "nodes": [], "serial": 3 if cell == 0 else 0}, "mural": "AAEC" if mural else "",
             "satchel": {"items": self.carried[player], "crafts": []}, "last_action": self.last[player],
         }  # fmt: skip
 
@@ -224,7 +224,7 @@ DOCTORED = {
     "a_duplicated_item": ("items_are_conserved", "also elsewhere", "set", "audit 0", "audit.ledger.items", HELD[:1]),
     "a_used_item_that_is_back": ("items_are_conserved", "used up", "set", "audit 0", "audit.ledger.items", [[WOOD, "ground"]]),
     "a_vanished_item": ("items_are_conserved", "vanished", "set", "audit 1", "audit.ledger.items", HELD[:1]),
-    "an_item_from_nowhere": ("items_are_conserved", "outcomes allow", "set", "audit 0", "audit.ledger.items", [[{"id": "9.9", "kind": "ember"}, "ground"]]),
+    "an_item_from_nowhere": ("items_are_conserved", "from nowhere", "set", "audit 0", "audit.ledger.items", [[{"id": "9.9", "kind": "ember"}, "ground"]]),
     "two_avatars": ("avatars_are_in_one_place", "[0, 1]", "set", "audit 0", "audit.ledger.avatars", ["A", "B"]),
     "no_avatar": ("avatars_are_in_one_place", "[]", "set", "audit 1", "audit.ledger.avatars", []),
     "a_stuck_crossing": ("avatars_are_in_one_place", "never finished", "set", "audit 0", "audit.outbound", [{"player": "A"}]),
@@ -252,6 +252,7 @@ DOCTORED = {
     "a_short_action_refused_at_full_hosts": ("short_actions_pass_full_hosts", "overloaded", "set", "outcome 14", "outcome", {"refused": {"why": "overloaded"}}),
     "a_bystander_who_never_gets_a_word_in": ("short_actions_pass_full_hosts", "no line", "set", "bystander", "cell", 0),
     "an_upload_over_its_limit": ("uploads_keep_their_limit", "p1 sent", "set", "uploaded", "bytes", 301),
+    "an_overtaken_action": ("actions_keep_their_order", "took effect before", "set", "outcome 14", "outcome.saved.version", 1),
     "a_cap_that_is_not_kept": ("things_are_as_described", "241", "set", "tried", "got", "saved"),
     "an_open_door": ("the_door_is_as_described", "wrong token", "set", "knock", "got", 101),
     "a_changed_token": ("the_door_is_as_described", "changed", "add", None, {"k": "open", "c": 9, "peer": "p1", "url": "other"}),

@@ -19,7 +19,7 @@ import traceback
 from collections import Counter
 from pathlib import Path
 
-from trials import backups, clients, excesses, folders, game, invitations, launcher, patches, successors, votes  # noqa: F401 (they add to TRIALS)
+from trials import backups, clients, excesses, folders, game, invitations, launcher, patches, secrets_and_bugs, successors, votes  # noqa: F401 (they add to TRIALS)
 from trials.stage import TRIALS, Stage
 
 
@@ -27,7 +27,7 @@ async def play(name, options, turns):
     """The trial's cases, and whether it came to its end."""
     async with turns:
         with tempfile.TemporaryDirectory(prefix="driftmoor-trial-") as root:
-            stage = Stage(Path(root), options.binary, options.other, options.next, f"{options.seed} {name}")
+            stage = Stage(Path(root), options.binary, options.other, options.earlier, options.next, f"{options.seed} {name}")
             began, trouble = time.monotonic(), None
             try:
                 await TRIALS[name](stage)
@@ -67,6 +67,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=3, help="how many trials run side by side (default 3)")
     parser.add_argument("--binary", default=os.environ.get("DRIFTMOOR"), help="default: $DRIFTMOOR")
     parser.add_argument("--other", default=os.environ.get("DRIFTMOOR_OTHER"), help="one of other formats; default: $DRIFTMOOR_OTHER")
+    parser.add_argument("--earlier", default=os.environ.get("DRIFTMOOR_EARLIER"), help="an earlier release; default: $DRIFTMOOR_EARLIER")
     parser.add_argument("--next", default=os.environ.get("DRIFTMOOR_NEXT"), help="driftmoor-next; default: $DRIFTMOOR_NEXT")
     parser.add_argument("--out", type=Path, help="keep the logs of the trials that fail here")
     options = parser.parse_args()

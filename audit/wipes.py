@@ -124,7 +124,7 @@ def main() -> int:
     parser.add_argument("--lag", type=float, default=5, metavar="MS", help="the mean delay of a packet")
     parser.add_argument("--binary", default=os.environ.get("DRIFTMOOR"), help="default: $DRIFTMOOR")
     parser.add_argument("--out", type=Path, help="keep the record and the peers' logs here")
-    parser.set_defaults(cells=CELLS, rate=5, sync=5, always_on=0, hidden=0, branch=0)
+    parser.set_defaults(cells=CELLS, rate=5, sync=5, always_on=0, hidden=0, branch=0, mixed=0)
     parser.set_defaults(thaws=False, peer_option=[], earlier=None, next=None)
     options = parser.parse_args()
     if not options.binary:

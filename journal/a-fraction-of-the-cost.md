@@ -85,4 +85,18 @@ Not built: a drafted batch that asks for no acknowledgment, with a request from 
 
 - **"Acknowledgments are mostly of batches."** Those were 1.7 of 12.4. The rest came from a dozen kinds of message.
 - **"Signatures are checked twice."** The cache of proven claims already stops that. What is left is nine voters who each check once.
-- **Two stories of the links "flipped" with the acknowledgments.** Each failed on a third of other seeds with or without the change: [750 and 751](bug-750-two-lucky-stories.md).
+- **Two stories of the links "flipped" with the acknowledgments.** Each failed on a third of other seeds with or without the change: [750 and 751](bugs/750-two-lucky-stories.md).
+
+## The compiler's settings
+
+A peer wakes with cold caches, and its program has 36 MB of code and tables. So we guessed that smaller or better laid out code would gain much. It does not.
+Four worlds of 130 real peers ran at the same moment on a quiet machine, on each of four seeds, for 25 s of `evening`. Their packets differ by chance, so this is the mean peer's time for each packet that it sent.
+
+| build | size | µs a packet, by seed | against the first | built in, with four at once |
+| --- | --- | --- | --- | --- |
+| Thin LTO, as shipped | 36 MB | 220, 207, 232, 219 | | 222 s |
+| Fat LTO and one unit of code | 28 MB | 209, 201, 219, 207 | 0.95 | 610 s |
+| The same, optimised for size but for the ciphers | 19 MB | 216, 212, 228, 217 | 0.99 | 440 s |
+| The first, with glibc's huge pages for the heap | | 217, 206, 227, 214 | 0.98, and 0.9 MB more | |
+
+None was kept: 5% does not pay for a release build of ten minutes. A build guided by a profile was tried too, but that trial produced no program, and we did not find out why.

@@ -46,20 +46,74 @@ In the simulator, 150 peers on the default lines, with cells of 500 KB and a bac
 | 300 MB | 0.82 | 138 |
 | 600 MB, killed for a second after 35 s | 0.77. The next backup fetched 0.08%, in 6 s. | 133 |
 
-`backup-day.toml` at 400 peers and 40 Mbit/s met all its lines on one seed: `line_share` 0.76, `copied_share` 0.003, `seen_ms.p99` 113. It has not been run at 1,000.
+`backup-day.toml` at 400 peers and 40 Mbit/s met all its lines on one seed: `line_share` 0.76, `copied_share` 0.003, `seen_ms.p99` 113.
 Live, with 40 peers, 203 MB, 40 Mbit/s and one kill, both backups were whole and the judge found nothing, but **`line_share` was 0.53**. The machine's load was 100, and `seen_ms.p99` 1,644.
 In so small a world the backup's peer also copies a fifth of the cells over that line, to host them. Which of the two costs more was not found out.
 In the swarm, 112 small worlds and 30 others with backups among their faults broke no promise.
 
 The first two seconds of a run go in finding the root and opening the window.
 
+## The drill
+
+`driftmoor-lab drill` has replaced the runs by hand, and [PERFORMANCE.md](../docs/PERFORMANCE.md#backups) has its figures. All runs shared 32 cores with other work.
+
+| run | load | what came of it |
+| --- | --- | --- |
+| 20,000 cells, 10.4 GB, 3 peers, no follower | 50 to 600 | The successor had all 184,145 chunks, and every avatar and item. Of 1,240 actions during the backups, 3 were not saved. Each peer had every chunk, so none crossed the network. |
+| 2,000 cells, 48 peers, one follower | 30 to 90 | Every cell, avatar and item was there. The follower's copying then stalled, and the run was stopped before its check of the chunks. |
+| 20,000 cells, 48 peers | 90 to 120 | Stopped after 20 minutes and 6.3 GB. It had slowed from 15 MB a second to 1, and groups were copying cells among themselves. |
+| 2,000 cells, 3 peers | 600 | Stopped. It hardly moved. |
+
+The command takes about 3.3 KB for each further cell, which would be 700 MB at 200,000. That was not run.
+Ten of the seconds before a founder plays go in waiting for friends.
+
+The second run's stall was [820](bugs/820-an-idle-peer-kept-a-wrong-reading.md). A failing test that we took for a second sighting was [980](bugs/980-spare-chunks-counted-twice.md).
+
+`backup-day.toml` at 1,000 peers met all its lines on seed 82011: `line_share` 0.79, `copied_share` 0.003, `seen_ms.p99` 114. A seed takes about an hour of one core, and no second was finished.
+Live, with 100 peers, 248 MB, 40 Mbit/s and one kill, `line_share` was 0.72 at a load of 50, with no change to the fetching. So the 0.53 above was most likely the machine's, or its small world's. **`seen_ms.p99` was 252,** and the lab said that its machine had not kept up.
+A live run of 400 peers was stopped at a load of 600, with 67 MB saved after three minutes.
+
+## At 400 peers
+
+`backup-day-40` in `results/` is `backup-day.toml` with `downlink_mbit = 40` in both events. Every run met all its lines, and broke no promise.
+
+| run | `line_share` | `copied_share` | `seen_ms.p99` |
+| --- | --- | --- | --- |
+| Live, seed 102011, ahead of the machine's other work. `link_late_ms` was 2.6 at p99, and 56 at most. | 0.77 | 0.003 | 142 |
+| Simulated, seeds 102001, 102002 and 102003 | 0.74, 0.76, 0.75 | 0.003 | 113, 110, 113 |
+
+The simulated ones ran the code of `b14ad935`, though their reports name `9b006db6`. Each took 23 minutes of one core.
+Seed 102001 was begun at 1,000 peers, and at 400 on four threads, and both were stopped early for their slowness. Four threads got about one core of the busy machine. So 1,000 peers still rest on one seed.
+
+**561's script** relays all 48 peers' packets through one process, which needs 0.7 of a core. All these runs were at a load of 70 to 120.
+
+| who got the processor first | code | crossings a second | the backup |
+| --- | --- | --- | --- |
+| the relay, then the peers | `b14ad935`; `9b006db6` | 55; 54 | whole after 3.6 s; 4.2 s |
+| both alike | the same two | 17; 17 | whole after 21 s; 14 s |
+| neither | `b14ad935` | 0.2 | **It had not ended after 300 s.** In a second run there was too little play to begin it. |
+
+In the last row all play had nearly stopped. The starved relay is the likely cause, since putting it first tripled the play. Those two runs were not traced, and the older code was not run so.
+
+## Why a second backup is no quicker
+
+A backup costs each cell a wake-up, two entries, a checkpoint and signatures, whether it has changed or not. In the drill three peers do that for all cells, and loopback makes the chunks nearly free.
+With 10,000 cells of 20 KB the first backup took 66 s, and the next 104 s, on a busy machine. The command used 3% of a core, and its peer 60%, over half of that in driving replicas and looking through them. Another 20% went to `copies/`.
+
+15% of the peer's time was in `Host::touch_where`. `on_routed` calls that for each route learned, and drives every coordinator that is awake. `b14ad935` left the idle ones alone.
+No gain was shown: run side by side, the old and the new finished one first backup of four in 230 s (the new, in 187 s), and took about the same processor time.
+It also made a returning peer (1040) get 145 seats back instead of 161, which failed a story. So it was taken out again.
+What would help is a cut that costs an unchanged, sleeping cell no entry. That needs its model checked first.
+
 ## Wrong guesses
 
 - That a question may wait for its turn in the peer for as long as it takes. The client gives up after 13 s, which only the live lab showed: each backup ended at its first slow chunk. The peer now says "ask again" after 4 s.
 - That a backup's chunks go last because they are the least urgent. A crowded cell's chunks were sent as views are, whoever asked. Finding that out also cost a look at every replica: 38% of a peer with 20,000.
+- That a successor's founder is the only one who writes to its backup's folder. A tester (a model) had the old world make one more backup there, which deleted the cut and 119 of 120 cells with it (bug 958). A founding now pins its backup.
+- That a successor's owner would choose a new folder. Its daily backups were refused as another world's, and only the log said so (bug 955).
 
 ## What is left
 
-- A successor's recruits take every chunk through the founder, though many have it in the old world's folder. 400 GB take 89 hours through a home's uplink, and players wait only for the cell that they enter.
+- Only followers who still have their old folders [spare the founder's uplink](old-chunks.md).
 - A cell that freezes after the cut has reached it, and has taken an arrival since, makes the backup take a second cut. If that meets another such cell, the backup is partial.
 - A backup of a successor has all its dormant cells born.

@@ -1,6 +1,6 @@
 # The checker: strict with evidence, silent without
 
-`docs/CHECKER.md` says what it checks. This says why it is built as it is.
+[TESTING.md](../docs/TESTING.md#the-checker) says what it checks. This says why it is built as it is.
 
 ## The problem
 

@@ -12,7 +12,7 @@ All 10,000 cells then answered their first audit. But the machines did not keep 
 
 ## A lab that outlasts its machine
 
-[docs/LIVE.md](../docs/LIVE.md#machines-that-fail) says what it does. Only one design was built.
+[docs/TESTING.md](../docs/TESTING.md#many-machines) says what it does. Only one design was built.
 
 | choice | instead of | why |
 | --- | --- | --- |
@@ -80,7 +80,7 @@ The power cuts dropped what had not been synced. Times are from the end of the w
 - The 12,366 unanswered actions all fell in the 40 s after power came back, but for one. In the one transcript that we read, such actions fell due before their player was back in play, and were never sent.
   Coming back took about 18 s at the median.
 
-**What it does not show.** The lost machine's part went with it, so what its 100 players were told was not checked. The checks on many machines are [partly sampled](../docs/CHECKER.md).
+**What it does not show.** The lost machine's part went with it, so what its 100 players were told was not checked. The checks on many machines are [partly sampled](../docs/TESTING.md#the-checker).
 These disks tear no block, and any sync saves all renames. And no bug was planted, so we have not seen this run catch a missing sync.
 
 **Seen, and not traced:**

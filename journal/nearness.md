@@ -1,6 +1,6 @@
 # Groups near their players
 
-**Problem.** An action made four trips between peers that a hash drew from the whole world. In `worldwide`, distance was 256 of its mean 298 ms. [PLACEMENT.md](../docs/PLACEMENT.md) has today's rule.
+**Problem.** An action made four trips between peers that a hash drew from the whole world. In `worldwide`, distance was 256 of its mean 298 ms. [ARCHITECTURE.md](../docs/ARCHITECTURE.md#placement) has today's rule.
 
 ## What each step gained
 

@@ -43,7 +43,7 @@ Each datagram has a header of our own before QUIC's, with a session id and three
 
 ## What it gives
 
-[PERFORMANCE.md](../docs/PERFORMANCE.md#in-ordinary-homes) has the table, with its misses. `households` went from a p99 of 9,248 ms to 268. At 1,000 peers it is 252, against 242 with every uplink at 100 Mbit/s.
+[PERFORMANCE.md](../docs/PERFORMANCE.md) has the table, with its misses. `households` went from a p99 of 9,248 ms to 268. At 1,000 peers it is 252, against 242 with every uplink at 100 Mbit/s.
 
 Worse homes, as `households` at 600 peers for four minutes, one seed:
 

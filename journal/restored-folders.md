@@ -52,3 +52,8 @@ friends paused for the two seconds in which it was given, it forked nine cells. 
 - A lone voter whose folder was moved, or given another owner or mode, asks for one command after its next reboot.
 - A snapshot from before the first friend joined remembers nobody, and opens before any can call.
 - With the counter lost, three restores leave no trace on the files: see [GUARANTEES.md](../docs/GUARANTEES.md).
+
+## Other hardware on Windows
+
+A folder there now records the machine's id from the firmware's SMBIOS tables, by `GetSystemFirmwareTable`, as it does on macOS. Network cards, which Linux goes by, were dropped by argument: Windows also lists cards that a cloned disk only remembers.
+`MachineGuid` is in the registry, and is cloned with it. The tests in `os/src/windows/firmware.rs` pass under Wine. No real Windows machine has run it, and a virtual machine that is cloned with its id still passes.

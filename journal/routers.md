@@ -92,5 +92,5 @@ have since been mended in the lab, and the swarm draws routers: see `swarm.md`.
 - A helper that lies can give a peer a wrong idea of its address and its router until its next trial, ten minutes later.
 - A contact has one address. A pair without a family in common needs a third peer with both, found by lot.
 - Two peers in one house talk through their router if it allows that, and otherwise through a third peer.
-- No ports are guessed, so a symmetric router and a port-restricted one never talk directly.
+- Ports are guessed only where there is no open peer ([punching.md](punching.md)). Elsewhere a symmetric router and a port-restricted one talk through a third.
 - A world needs at least one open peer, and the open ones coordinate more than their share.

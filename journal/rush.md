@@ -25,7 +25,7 @@ So the cell has to move, and all that counts is how soon. That took 8 to 12 s.
 
 ## The design
 
-[OVERLOAD.md](../docs/OVERLOAD.md#when-a-crowd-forms) has it. Each cell of this table is refused sails / arrivals over 2 s, of about 230. The parts of a row were not measured apart.
+[ARCHITECTURE.md](../docs/ARCHITECTURE.md#crowds-and-overload) has it. Each cell of this table is refused sails / arrivals over 2 s, of about 230. The parts of a row were not measured apart.
 
 | the small fair, each on top of the last | seed 1 | 2 | 3 | 4 | 5 |
 | --- | --- | --- | --- | --- | --- |

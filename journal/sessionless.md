@@ -132,8 +132,7 @@ A call that went through that peer without a session would save a round trip the
 
 ## What is left
 
-- The second try of an exchange could go through a partner. That would spare a cut pair its wait, and the coordinator the scouts.
-- A weak coordinator answers late, so sources fall back to a dial and a scout just when that does most harm.
+[Signposts](signposts.md) trace the rush and mend most of it.
+
 - A call could go through a rendezvous peer without a session with it.
-- The coordinator still answers the player's and the source's question about its cell. Neighbours, and players around a border, still dial ahead.
-- The fuzzer has no seeds for the contents of an exchange.
+- Neighbours, and players around a border, still dial ahead.

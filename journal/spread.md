@@ -2,7 +2,7 @@
 
 **The problem.** In `blackout` a provider with 30% of the peers goes dark, and 983 of 10,000 cells froze. One invited person with 30 unaltered
 peers among five friends came to have the majority of all 17 cells. Both are one mistake: the nine seats were drawn as if peers failed independently.
-[docs/PLACEMENT.md](../docs/PLACEMENT.md) has the rule that we built.
+[docs/ARCHITECTURE.md](../docs/ARCHITECTURE.md#placement) has the rule that we built.
 
 ## Quotas, not the greatest diversity
 

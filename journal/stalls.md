@@ -79,11 +79,11 @@ One sag under a crowd of 55 was half of all stalls in a run of `households`, sin
 which shows nothing. And it broke the story of nine hosts that fall to 1 Mbit/s together: the crowd went to another weak host, which could let nobody in and so knew no recruit. It is removed, and a strong player takes over 8.5 s after the fall.
 
 Before we removed it, we tried three ways to keep the overrun coordinator from proposing more than its line carries. None brought the relief sooner, and under each the followers deposed it for its silence.
-A trace showed 90 KB a second of appends, many of them repeats, and no events at all. The repeats were [mended later](bug-68-weak-and-lucky-tests.md).
+A trace showed 90 KB a second of appends, many of them repeats, and no events at all. The repeats were [mended later](bugs/68-weak-and-lucky-tests.md).
 
 ## What is left
 
-[PERFORMANCE.md](../docs/PERFORMANCE.md#in-ordinary-homes) has the full sizes. Their reports name `937d971`, which is that commit before a rebase, so they include the rule that was removed.
+[PERFORMANCE.md](../docs/PERFORMANCE.md) has the full sizes. Their reports name `937d971`, which is that commit before a rebase, so they include the rule that was removed.
 
 - **A coordinator's line sags: two seconds, give or take.** It takes 0.5 to 0.9 s to see the queue, 0.5 for the handover to pass it, and 0.5 to elect and call the players. Only [electing on suspicion](noticing-a-death.md#electing-on-suspicion) would be quicker.
 - **Needless elections under an upload.** In the run that we traced, most followed a handover to a voter whose own upload had just begun, and whose campaign outlasted the others' patience. Waiting longer for a candidate that has our vote, and letting votes pass while the router drains, took one seed from 37 to 23.

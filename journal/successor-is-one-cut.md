@@ -1,7 +1,7 @@
 # A successor is one cut
 
 **The problem.** A successor took the newest copies, went back by five minutes at most, traced cargo where it could, and otherwise emptied cells. A tester (a model) found that this split trades
-([512](bug-512-half-a-trade.md)) and destroyed what was carried ([513](bug-513-round-trip-empties-the-satchel.md)). Each mend was one more rule for choosing between three kinds of loss.
+([512](bugs/512-half-a-trade.md)) and destroyed what was carried ([513](bugs/513-round-trip-empties-the-satchel.md)). Each mend was one more rule for choosing between three kinds of loss.
 
 **The design.** Take the latest consistent cut among all the states that the copies and their logs give. Consistent cuts are closed under taking the later state of each cell, so the latest is unique.
 Searching down from the newest copies finds the same cut as rolling a set forward, needs no set to start from, and can step over a gap in two cells at once.
@@ -44,9 +44,25 @@ The last rows of the first table cannot be bettered by a search: the latest cut 
 - **The newest copies, with each item kept once by its name.** An old item that no newest copy has was either used up or is in the lost part, and nothing shows which. Cells would have to list all that they ever used up, and products carry that list with them.
 
 So the set is kept fresh instead. A small world has `copies/`. A large one has [backups that cost only their changes](backups-of-any-size.md), as often as its owner likes, and one more backup after a cell is lost keeps all play in the others.
-A world of over 40 with neither still has only the choice above.
+A world of over 40 with neither had only the choice above, until it got [fresh sets](fresh-sets.md) too.
 
 K7 has the same root. A bounded clock, such as the latest 256 departures or a clock for each bucket of cells, must suspect every cell whose own clock is low, and in a large world that is nearly all of them.
+
+## No small change ends K7
+
+Without a vector clock or an image, the copies do not say which cell is outdated. Cell B's copy has Ada, come from a lost cell with a table. The copies of X and Y each have a plank in a chest, and the same Lamport clock.
+In one past somebody sailed to X after its copy, took the plank and made the table. In the other he sailed to Y. The copies are the same, so whoever keeps either plank doubles it in one past.
+A voyage can begin in any cell, so the map rules none out. These were tried on paper:
+
+| change | why not |
+| --- | --- |
+| Count the voyages that a chain needs: two ticks of the clock, not one. | It spares only the cells within one tick of B's clock. |
+| Compare with B's clock at the arrival, and not at its copy. | Only B's log has that, and then B can go back and there is a cut. |
+| Empty B and all that came of it, and keep the sources. | The table may be part of a building by now, so those cells would lose their buildings too. If the lost cell has no copy, nothing bounds how early they were reached. |
+| Have a world of over 2,000 cells take cuts by itself. | It would end K7 for all but earlier releases' folders, and is the next step. It costs every cell two entries and a checkpoint each time, which was not measured. |
+
+`tests::the_losses_name_every_cell_and_avatar…` checks the report in 1,000 sets of copies, with and without vector clocks. Each item of a chosen copy that is gone was in a cell or on an avatar that it names, and none of those keeps an item.
+The report said that an emptied cell's copy *is* older than the others, which in K7 is only suspected. It now says "may be".
 
 ## What stays, and why
 

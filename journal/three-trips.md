@@ -2,7 +2,7 @@
 
 ## The problem
 
-An action made four one-way trips: to the coordinator, to the followers, back, and out to the watchers. The [breakdown](../docs/BREAKDOWN.md) put nine tenths of `seen_ms` in their distance.
+An action made four one-way trips: to the coordinator, to the followers, back, and out to the watchers. The [breakdown](../docs/TESTING.md#where-an-actions-time-goes) put nine tenths of `seen_ms` in their distance.
 The last two carry no new decision. An entry is committed once a majority holds it, whoever knows.
 
 ## The design

@@ -2,7 +2,7 @@
 
 **The problem.** With one recipe's time changed from 15 to 16 ticks, or one word of a description, the program refused `run`, `join`, `backup` and `new --from`.
 Players update when they please, or never. Entries are hash-chained and checkpoints are signed, so neither can be translated at a link or rewritten by a migration:
-whatever a replica computes can change only by an entry in its cell's log. [PATCHES.md](../docs/PATCHES.md) says what was built. The options below were weighed by argument,
+whatever a replica computes can change only by an entry in its cell's log. [RUNNING-A-WORLD.md](../docs/RUNNING-A-WORLD.md#patches-and-releases) says what was built. The options below were weighed by argument,
 and only the chosen ones were built and measured.
 
 ## Orders

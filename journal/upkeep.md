@@ -1,7 +1,7 @@
 # Upkeep of many idle cells: bundles and credit
 
-**Problem.** A reboot, a goodbye or a returning friend concerns every cell that two peers share. [Turns](bug-333-explored-world-elects-for-ever.md) guessed how many cells a line could
-deal with at once, by thirteen constants. They were slow, and each guess bred a bug: [483](bug-483-friends-quit-together.md), [484](bug-484-friends-swamp-a-thin-host.md), [574](bug-574-overlapping-goodbyes.md) and 575.
+**Problem.** A reboot, a goodbye or a returning friend concerns every cell that two peers share. [Turns](bugs/333-explored-world-elects-for-ever.md) guessed how many cells a line could
+deal with at once, by thirteen constants. They were slow, and each guess bred a bug: [483](bugs/483-friends-quit-together.md), [484](bugs/484-friends-swamp-a-thin-host.md), [574](bugs/574-overlapping-goodbyes.md) and 575.
 
 All figures are simulated, on 1 Mbit/s, by `lab/sim/examples/upkeep.rs`. Bytes and packets are one friend's, on the wire.
 
@@ -22,7 +22,7 @@ The floor for a reboot is what the restart rule must say: each member tells a ma
   Only the *beginning* of a job needs credit, so answers cannot deadlock. The measured delay is added to every timeout of a bundled replica.
 - **One queue** (`host/upkeep.rs`): shedding, confirming, groups of one or two voters, a coordinator's other work, repeats, and last the election of a whole idle cell.
 - **Briefs** (`group/src/brief.rs`). Seats and hashes are left out, and a hash shows whether the receiver put back the very message. Otherwise it asks for it whole.
-- **A first round of confirmation asks only a majority.**
+- **A first round of confirmation asks only a majority.** That was [taken out again](several-old-disks.md#the-wait-began-too-early).
 
 No rule of votes or restarts changed, so no model did. A brief expands to the same message or to none, a bundle only delays, and a member could always hear from just some voters.
 
@@ -59,6 +59,21 @@ But it also wants three voters in every cell within 150 s. With short groups fir
   The figures above are from before these two mends.
 - **Finishing one cell before the next** left half the cells with one voter while others had nine. So groups of one or two now go first.
 
+## Eleven who come back (575)
+
+Their joins took 5.15 s, and up to 6.9 on other seeds. The lone voter was dropping their logins, since its line had a queue of entries. Those were of about twenty idle cells, outside the bundles.
+
+The first friends to have quit had few replicas left, so they spoke without bundles, and asked the coordinators of those. Such a question was taken to mean that somebody waited, so the cell spoke without bundles for three seconds, to all its learners.
+They answered in kind, and their own questions kept it so. Now only a voter's question hurries a coordinator. A player who waits asks by other messages.
+
+| on seeds 1 to 3 | after the last has started, all play | every cell has three voters |
+| --- | --- | --- |
+| Before | 5.15 s, and 2.8 to 6.9 on seeds 2 to 5 | under 90 s |
+| After | 1.3, 1.2 and 2.4 s, and under 5 on seeds 4 and 5 | 57, 52 and 53 s |
+
+**Its script still ends with "no scene",** before this and after, in one run each on a machine with a load of 100 to 500. That is the script's last line: the scene was set, no cell was silent for over a second, and some still lacked a third voter after 150 s.
+There the friends play and sail, and all twelve have 1.5 Mbit/s, where the story's friends have 10. So the slow growth is the product's, and is [left](#what-is-left).
+
 ## Cost
 
 A partner that answers no bundle holds up the idle cells that it shares for 5 s, or 15 s if it sends bundles itself, and can do so again. Repairs that can do without it overdraw by 64 KB. A cell that is wanted never waits for it.
@@ -70,7 +85,7 @@ The mechanism is four times as long as turns were: 232 lines and 14 constants ha
   And 483 is not closed. Its story passes on seeds 1 to 3, but on seed 4 the stayer loses the coordinators of a hundred cells within six seconds, is taken for down, and 121 cells freeze. That is not traced.
 - **Returning friends are caught up through one line.** Eleven who come back to a lone voter of 260 cells on 1.5 Mbit/s take 8 MB of snapshots and certificates from it, and some cells have one voter for a minute. They could fetch from each other.
 - **K102 is unchanged.** Voters ask their custodian about each ward every second, outside bundles. In that test it sent 1,859 reports in five seconds and then lost its cell, and only one ward's deposit was made in the next ten.
-- **K83.** The two causes that were [traced](bug-k83-first-sails.md#what-is-left) are mended: a prepared seat keeps an early request for its vote, and a first founder stands whatever its line.
+- **K83.** The two causes that were [traced](bugs/k83-first-sails.md#what-is-left) are mended: a prepared seat keeps an early request for its vote, and a first founder stands whatever its line.
   Neither has a test of its own. Sixteen first sails at once on 1 Mbit/s are still refused, with 33 cells a peer, so not for upkeep.
 - **K104** is round trips, which no bundle saves.
 

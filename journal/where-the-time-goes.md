@@ -25,7 +25,7 @@ It takes 256 machines of eight cores, which is what carried that many [before](s
 | Their slowest 1% | 2,128 ms | 7,024 ms | refused | |
 | Auditing its cells | 20 s | 26 s | 38 s | 12 s |
 
-The machines below are ranked by the time that their hosts stole. Each figure is the median machine's. A peer's shares are of the time that it ran, and [may overlap](../docs/LIVE.md#where-the-peers-time-goes).
+The machines below are ranked by the time that their hosts stole. Each figure is the median machine's. A peer's shares are of the time that it ran, and [may overlap](../docs/TESTING.md#live-runs).
 
 | | the best half | up to 90% | the last tenth |
 | --- | --- | --- | --- |
@@ -40,7 +40,7 @@ The machines below are ranked by the time that their hosts stole. Each figure is
 | Typical acknowledgment | 106 ms | 111 ms | 134 ms |
 | Slowest 1% | 1,958 ms | 2,232 ms | 2,120 ms |
 
-An action's own waits are not traced in a live run. [The simulator does that](../docs/BREAKDOWN.md), at up to 10,000 peers.
+An action's own waits are not traced in a live run. [The simulator does that](../docs/TESTING.md#where-an-actions-time-goes), at up to 10,000 peers.
 
 ## Why the last were last
 

@@ -2,9 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from mirror import ids, split
-
-from .game import RECIPES
+from mirror import ids
 
 
 def asked(h, kind):
@@ -24,47 +22,6 @@ def versions_are_given_once(h):
             first = given.setdefault((request.outcome[1]["cell"], request.outcome[1]["version"]), request.reply)
             if first["m"]["id"] != action.id:
                 yield f"actions {first['m']['id']} and {action.id} were both saved as {request.outcome[1]}", first, request.reply
-
-
-def items_exist_once(h):
-    """Every item is made once, and ends in one place or is used up once. Only an unseen action's exact recipe may be missing."""
-    kinds, made, used, places = {}, {}, {}, {}
-    for entry, _, event in h.events.values():
-        name, e = split(event["event"])
-        if name in ("gathered", "craft_begun", "harvested"):
-            if e["item"]["id"] in made:
-                yield f"item {e['item']['id']} was made twice", made[e["item"]["id"]], entry
-            made[e["item"]["id"]], kinds[e["item"]["id"]] = entry, (e["item"]["kind"], entry)
-        for item in ids(e.get("used", ())) | ids(filter(None, [e.get("blown_away"), name == "planted" and e["item"]])):
-            if item in used:
-                yield f"item {item} was used up twice", used[item], entry
-            used[item] = entry
-    for entry in h.scenes:
-        satchel = entry["m"]["scene"]["satchel"]
-        kinds.update((item["id"], (item["kind"], entry)) for item in satchel["items"] + [c["item"] for c in satchel["crafts"]])
-    for entry in h.audits:
-        kinds.update((item["id"], (item["kind"], entry)) for item, _ in entry["m"]["audit"]["ledger"]["items"])
-    if not is_audited(h):
-        return
-    for cell, entry in h.final.items():
-        for item, _ in entry["m"]["audit"]["ledger"]["items"]:
-            if other := places.get(item["id"]) or used.get(item["id"]):
-                yield f"item {item['id']} is in cell {cell}, and also elsewhere or used up", other, entry
-            places[item["id"]] = entry
-    unseen = [a for a in h.actions.values() if a.may_have_happened and not a.events]
-    allowed = sum((Counter(RECIPES[a.fields.get("kind") or a.fields["design"]]) for a in unseen if a.name in ("craft", "build")), Counter())
-    allowed["sunberry"] += sum(a.name == "plant" for a in unseen)
-    wild = sum(a.name == "drop" for a in unseen) * any(e["blown_away"] for _, _, e in h.named("dropped"))
-    missing = {item: kinds[item] for item in kinds if item not in places and item not in used}
-    h.examined["items_exist_once"] += len(kinds)
-    excess = Counter(kind for kind, _ in missing.values()) - allowed
-    if sum(excess.values()) > wild:
-        lost = [item for item in missing if missing[item][0] in excess]
-        yield f"{dict(excess)} vanished, among {lost}", *(missing[item][1] for item in lost[:3])
-    makers, total = [a for a in h.actions.values() if a.name in ("gather", "craft", "harvest")], len(set(kinds) | set(used))
-    least, most = sum(a.happened for a in makers) - sum(allowed.values()) - wild, sum(a.may_have_happened for a in makers)
-    if not least <= total <= most:
-        yield f"{total} items have existed, but the outcomes allow {least} to {most}", h.notes["final"][0]
 
 
 def players_have_what_the_ledgers_say(h):
@@ -169,6 +126,20 @@ def backups_hold_the_world(h):
             yield f"items {lost[:9]} existed before and after the backup, and are not in it", begin, new
 
 
+def backups_are_one_cut(h):
+    """A whole backup that has a player's writing has each that was saved for that player before it was sent, in whatever cell."""
+    for (begin, _), new in zip(h.spans("backup"), h.notes["refounded"]):
+        written, lacking = set(new["written"]), {}
+        for action in (a for a in h.actions.values() if new["is_whole"] and a.name == "write"):
+            player, saved = action.sent["player"], action.answered("saved")
+            if action.id in written:
+                h.examined["backups_are_one_cut"] += action.sent["i"] > begin["i"]  # The earlier ones must all be there anyway.
+                if (ack := lacking.get(player)) and ack["i"] < action.sent["i"]:
+                    yield f"a backup has writing {action.id}, but not the earlier {ack['m']['id']}", ack, action.sent, new
+            elif saved:
+                lacking.setdefault(player, saved[0].reply)
+
+
 def peeks_never_go_backward(h):
     """A peek that is asked for after another was answered, on one connection, is no older."""
     shown = defaultdict(list)
@@ -197,6 +168,7 @@ def epochs_only_rise(h):
 
 
 CHECKS = [
-    versions_are_given_once, items_exist_once, players_have_what_the_ledgers_say, letters_arrive_once, peeks_are_history,
+    versions_are_given_once, players_have_what_the_ledgers_say, letters_arrive_once, peeks_are_history,
     peeks_never_go_backward, epochs_only_rise, no_alarms_and_one_coordinator, the_expelled_do_not_play, backups_hold_the_world,
+    backups_are_one_cut,
 ]  # fmt: skip

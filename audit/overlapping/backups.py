@@ -10,7 +10,7 @@ from pathlib import Path
 from faults import others
 from line import Line
 from mirror import ids
-from player import action_ids
+from player import action_ids, encode, marker
 from world import spawn
 
 from .scene import scene
@@ -62,6 +62,31 @@ async def backup(world, rng):
     if file.exists():
         consent = [] if code == 0 else ["--partial"]
         world.recorder.note("refounded", is_whole=code == 0, **await refound(world, [file], *consent))
+        file.unlink()
+
+
+@scene
+async def backups_in_motion(world, rng):
+    """Everybody writes and sails by turns, as fast as they can, while backups are made."""
+    file = world.root / "moving.backup"
+
+    async def shuttle(player):
+        while True:
+            if player.socket and player.at and not player.under_way:
+                player._send_act(number := next(action_ids), {"write": {"data": encode(marker(number))}})
+                player._send_act(next(action_ids), {"sail": {"cell": rng.randrange(world.cells)}})
+            await sleep(0.02)
+
+    for _ in range(3):
+        tasks = [asyncio.create_task(shuttle(peer.player)) for peer in world.peers]
+        await sleep(1)
+        world.recorder.note("backup")
+        code, text = await rng.choice(world.peers).cli("backup", str(file))
+        world.recorder.note("backup_over", code=code, text=text[:600])
+        world.say(f"    `backup` exits with {code}")
+        for task in tasks:
+            task.cancel()
+        world.recorder.note("refounded", is_whole=code == 0, **await refound(world, [file], *["--partial"] * bool(code)))
         file.unlink()
 
 

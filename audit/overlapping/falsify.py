@@ -1,6 +1,7 @@
 """Shows that the checks can fail: a sound record of a real run is falsified in one way after another."""
 
 import json
+from itertools import pairwise
 
 import safety
 from history import History
@@ -48,6 +49,10 @@ def doctor(path):
             ledger = entry["m"]["audit"]["ledger"]
             ledger["items"] = [pair for pair in ledger["items"] if pair[0]["kind"] != "brick" and pair[1] != "ground"]
 
+    def double_item(h):
+        items = final(h)["ledger"]["items"]
+        items.append([{**items[0][0], "id": "0.999999"}, items[0][1]])
+
     def starve(h):
         for entry, _, _ in h.sightings:
             entry["m"]["events"] = []
@@ -56,6 +61,12 @@ def doctor(path):
         for request in [r for a in h.actions.values() for r in a.answered("saved")][:50]:
             request.reply["m"]["outcome"]["saved"].update(cell=0, version=1)
 
+    def swap_actions(h):
+        first, second = next((a, b) for a, b in pairwise(h.actions.values()) if a.sent["c"] == b.sent["c"] and is_plain(a) and is_plain(b))
+        one, other = first.requests[0].reply["m"], second.requests[0].reply["m"]
+        one["outcome"], other["outcome"] = other["outcome"], one["outcome"]
+
+    is_plain = lambda action: action.requests[0].outcome[0] == "saved"
     stuck = {"0": {"a": {"role": "follower", "voters": ["a"]}}}
     nameless = {"stops_play": True, "needed": 0, "absent": [], "thaw": None, "cause": "unknown", "cells": [0]}
     lies = [
@@ -66,10 +77,13 @@ def doctor(path):
         (safety.views_are_sums_of_events, "sculpted ground is lost", lambda h: [e["m"]["audit"]["view"].update(terrain=[]) for e in h.final.values()]),
         (safety.views_are_sums_of_events, "homesteads are lost", lambda h: [e["m"]["audit"]["view"].update(homestead=None) for e in h.final.values()]),
         (safety.avatars_are_in_one_place, "an avatar is there twice", lambda h: final(h)["ledger"]["avatars"].extend(final(h)["ledger"]["avatars"])),
+        (safety.actions_keep_their_order, "two actions change places", swap_actions),
         (answers.versions_are_given_once, "actions share a version", same_version),
         (progress.unmarked_subscribers_keep_up, "subscribers get no events", starve),
-        (answers.items_exist_once, "an item is there twice", lambda h: final(h)["ledger"]["items"].append(final(h)["ledger"]["items"][0])),
-        (answers.items_exist_once, "items are lost", lose_items),
+        (safety.items_are_conserved, "an item is there twice", lambda h: final(h)["ledger"]["items"].append(final(h)["ledger"]["items"][0])),
+        (safety.items_are_conserved, "items are lost", lose_items),
+        (safety.items_are_conserved, "one item is lost", lambda h: final(h)["ledger"]["items"].pop()),
+        (safety.items_are_conserved, "one item is doubled under a new id", double_item),
         (answers.players_have_what_the_ledgers_say, "a satchel is not in its ledger", lambda h: [e["m"]["audit"]["ledger"].update(items=[]) for e in h.final.values()]),
         (answers.letters_arrive_once, "a letter is there twice", lambda h: mailbox(h).append(mailbox(h)[0])),
         (answers.letters_arrive_once, "letters are lost", lambda h: [mailbox(h).clear() for _ in range(5)]),

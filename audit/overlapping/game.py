@@ -7,14 +7,11 @@ from asyncio import sleep
 from collections import Counter
 
 import player
+from items import RECIPES
 from mirror import HomesteadMirror
 from player import encode, marker
 from safety import HOMESTEAD_EVENT_OF
 
-RECIPES = {
-    "plank": {"driftwood": 2}, "brick": {"floatstone": 2}, "rope": {"skyflax": 2}, "chest": {"plank": 1, "driftwood": 1},
-    "stall": {"plank": 2, "brick": 1}, "garden": {"plank": 1, "floatstone": 1},
-}  # fmt: skip
 MIX = {
     **player.MIX, "claim": 8, "abandon": 0.15, "share": 2, "unshare": 0.5, "remove": 0.3, "pave": 1, "plant": 6, "harvest": 2,
     "price": 6, "buy": 12, "sculpt": 3, "settle": 1, "build": 12, "put": 7, "cross": 2, "paint": 0.5, "gather": 26,

@@ -10,15 +10,15 @@ import safety
 import service
 from history import History
 
-from . import answers, orders, progress
+from . import answers, orders, progress, visitors
 
 SEAL = 100  # A log ends in a mark of under so many bytes, which is never synced.
-# `items_exist_once` takes the place of `items_are_conserved`. A twin here plays behind a partition, where no login can fence it.
+# A twin here plays behind a partition, where no login can fence it.
 CHECKS = [
-    *(c for c in safety.CHECKS if c not in (safety.items_are_conserved, safety.a_login_fences_the_old)),
+    *(c for c in safety.CHECKS if c is not safety.a_login_fences_the_old),
     chunks.chunks_are_what_was_stored, service.recent_retries_get_their_outcome, service.subscriptions_are_marked_stale,
     service.stale_marks_are_lifted, service.hopeless_crossings_are_refused, service.recovers, limits.things_are_as_described,
-    *answers.CHECKS, *progress.CHECKS, orders.orders_only_advance,
+    *answers.CHECKS, *progress.CHECKS, orders.orders_only_advance, visitors.visitors_go_on,
 ]  # fmt: skip
 # Every check must examine something. These need to only if one of their scenes was played.
 OCCASIONS = {
@@ -27,8 +27,10 @@ OCCASIONS = {
     "majorities_resume": {"late_removal", "volley", "last_one_returns", "mass_goodbye", "killed_in_goodbye", "blackouts"},
     "things_are_as_described": {"invite_race", "expel", "founders_disk", "patches"},
     "the_expelled_do_not_play": {"expel"},
-    "backups_hold_the_world": {"backup", "stopped_folders"},
+    "backups_hold_the_world": {"backup", "backups_in_motion", "stopped_folders"},
+    "backups_are_one_cut": set(),  # Only a backup that exits 0 is held to it.
     "orders_only_advance": {"patches"},
+    "visitors_go_on": {"doors_die", "doors_pause", "doors_are_cut_off"},
     "refused_retries_stay_refused": set(),  # A peer may answer every retry that it cannot decide with `unknown`.
 }
 

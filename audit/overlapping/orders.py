@@ -1,4 +1,4 @@
-"""Scenes and checks of docs/PATCHES.md: patches of the catalog, a rolling release, and an earlier release's folders."""
+"""Scenes and checks of docs/RUNNING-A-WORLD.md: patches of the catalog, a rolling release, and an earlier release's folders."""
 
 import base64
 import json
@@ -110,6 +110,9 @@ async def release(world: World, rng: Random) -> None:
     await world.heal(rng)
     rules = (await founder.line.insist("status"))["status"]["in_force"]["own_rules"]
     code, text = await founder.cli("patch", "--release", f"--download={DOWNLOAD}")
+    friends = {peer.player.key for peer in world.everybody if peer.player.last_saved}
+    if "--anyway" in text and 5 * len(early) < 4 * len(friends):  # Those who left in earlier scenes count too.
+        code, text = await founder.cli("patch", "--release", f"--download={DOWNLOAD}", "--anyway")
     founder.tried("`patch --release` exits 0 once four in five have it", 0, code and text)
     await press(world.peers, rng.choice((0.001, 0.05, 0.2)))
     await cut_power(rng.sample(world.peers, rng.randint(len(world.peers) // 3, len(world.peers))))
@@ -141,6 +144,7 @@ async def earlier_folders(world: World, rng: Random) -> None:
     await press(world.peers, 0.03)
     await cut_power(world.peers)
     world.binary = world.this_binary
+    world.recorder.note("earlier_release_over")
     for peer in rng.sample(world.peers, len(world.peers)):
         await update(peer, world.binary, rng)
 

@@ -29,6 +29,7 @@ class World(audit_world.World):
         self.hidden, self.mixed, self.branch, self.has_thaws = options.hidden, options.mixed, options.branch, options.thaws
         self.this_binary, self.earlier_binary, self.next_binary = options.binary, options.earlier, options.next
         self.binary, self.sync_ms, self.is_fragile = options.earlier or options.binary, options.sync, False
+        self.visitors = []
 
     def new_peer(self):
         peer = Peer(self, len(self.everybody) + 1)

@@ -1,4 +1,4 @@
-"""Trials of docs/BACKUPS.md."""
+"""Trials of docs/RECOVERY.md."""
 
 import asyncio
 import itertools

@@ -184,24 +184,47 @@ async def two_histories_raise_an_alarm(stage):
     stage.expect("G27", "they are not spliced", "<first" not in book and "<second 1>" in book, book)
 
 
+async def is_refused_by(stage, ours, theirs, number=0):
+    ada, file = await stage.found(f"Ada{number}", binary=ours), stage.root / f"{number}.backup"
+    await ada.run("backup", file)
+    for what, command in (("invite", ["join", await ada.invite()]), ("backup", ["new", "--from", file])):
+        stranger = Friend(stage, f"{what}{number}", theirs).start(*command)
+        stage.expect("G20", f"another program refuses the {what}", await stranger.exit_code(20), stranger.log.read_text())
+        stage.expect("G20", "and writes nothing", not (files := set(contents(stranger.folder)) - {"lock"}), files)
+    await ada.leave()
+    before, ada.binary = contents(ada.folder), theirs
+    stage.expect("G20", "another program refuses the folder", await ada.start().exit_code(20), ada.log.read_text()[-300:])
+    stage.expect("G20", "and to replace the backup from it", (await ada.run("backup", file))[0])
+    stage.expect("G20", "and changes nothing", contents(ada.folder) == before)
+    ada.binary = ours
+    stage.expect("G20", "its own program plays on", await ada.start().plays())
+
+
 @trial
 async def other_formats_are_refused(stage):
     if not stage.other_binary:
         return stage.not_checked.append("G20, which takes a program of other formats in DRIFTMOOR_OTHER")
     for number, (ours, theirs) in enumerate(((stage.binary, stage.other_binary), (stage.other_binary, stage.binary))):
-        ada, file = await stage.found(f"Ada{number}", binary=ours), stage.root / f"{number}.backup"
-        await ada.run("backup", file)
-        for what, command in (("invite", ["join", await ada.invite()]), ("backup", ["new", "--from", file])):
-            stranger = Friend(stage, f"{what}{number}", theirs).start(*command)
-            stage.expect("G20", f"another program refuses the {what}", await stranger.exit_code(20), stranger.log.read_text())
-            stage.expect("G20", "and writes nothing", not (files := set(contents(stranger.folder)) - {"lock"}), files)
-        await ada.leave()
-        before, ada.binary = contents(ada.folder), theirs
-        stage.expect("G20", "another program refuses the folder", await ada.start().exit_code(20), ada.log.read_text()[-300:])
-        stage.expect("G20", "and to replace the backup from it", (await ada.run("backup", file))[0])
-        stage.expect("G20", "and changes nothing", contents(ada.folder) == before)
-        ada.binary = ours
-        stage.expect("G20", "its own program plays on", await ada.start().plays())
+        await is_refused_by(stage, ours, theirs, number)
+
+
+@trial
+async def only_the_later_release_opens_the_others_files(stage):
+    if not stage.earlier_binary:
+        return stage.not_checked.append("G20 and O6 beside an earlier release, which takes DRIFTMOOR_EARLIER")
+    await is_refused_by(stage, stage.binary, stage.earlier_binary)
+    bo, file = await stage.found("Bo", binary=stage.earlier_binary), stage.root / "earlier.backup"
+    await bo.do("gather", node=None)
+    cell, items, invite = (await bo.write("<earlier>"))["cell"], await bo.items(), await bo.invite()
+    await bo.run("backup", file)
+    await bo.leave()
+    heir = Friend(stage, "Heir")
+    await heir.run("key", "import", given=(await bo.run("key", "export", "--anyway"))[1])
+    bo.binary = stage.binary
+    for what, friend, command in (("folder", bo, ["run"]), ("backup and key", heir, ["new", "--local", "--from", file])):
+        is_whole = await friend.start(*command).plays() and await friend.items() == items and "<earlier>" in await friend.logbook(cell)
+        stage.expect("O6", f"an earlier release's {what} can be opened", is_whole, friend.log.read_text()[-300:])
+    stage.expect("O6", "and its invite admits a friend", await Friend(stage, "Cy").start("join", invite).plays())
 
 
 @trial

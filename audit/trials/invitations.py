@@ -1,4 +1,4 @@
-"""Trials of docs/INVITATIONS.md."""
+"""Trials of docs/RUNNING-A-WORLD.md."""
 
 import asyncio
 import json

@@ -1,4 +1,4 @@
-"""Trials of the launcher (docs/INSTALL.md), and of what a peer sends beyond its world."""
+"""Trials of the launcher (docs/GETTING-STARTED.md), and of what a peer sends beyond its world."""
 
 import asyncio
 import json

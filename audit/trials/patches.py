@@ -1,4 +1,4 @@
-"""Trials of docs/PATCHES.md among friends: orders by somebody who has missed the last, and a release that takes three evenings."""
+"""Trials of docs/RUNNING-A-WORLD.md among friends: orders by somebody who has missed the last, and a release that takes three evenings."""
 
 import asyncio
 from asyncio import sleep

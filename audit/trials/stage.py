@@ -165,9 +165,9 @@ class Friend:
 
 
 class Stage:
-    def __init__(self, root, binary, other_binary, next_binary, seed):
+    def __init__(self, root, binary, other_binary, earlier_binary, next_binary, seed):
         self.root, self.binary, self.rng = root, binary, random.Random(seed)
-        self.other_binary, self.next_binary = other_binary, next_binary
+        self.other_binary, self.earlier_binary, self.next_binary = other_binary, earlier_binary, next_binary
         self.net = f"127.{random.SystemRandom().randrange(64, 250)}.{random.SystemRandom().randrange(250)}"
         self.friends, self.processes, self.lines, self.cases, self.not_checked = [], [], [], [], []
 

@@ -1,4 +1,4 @@
-"""Trials of `refound` and `follow` (docs/BACKUPS.md), with play under way and kills in the middle of each."""
+"""Trials of `refound` and `follow` (docs/RECOVERY.md), with play under way and kills in the middle of each."""
 
 import asyncio
 import itertools

@@ -15,6 +15,7 @@ fn main() -> io::Result<()> {
     if env::var_os("CARGO_FEATURE_DRIFTMOOR").is_none() {
         return Ok(());
     }
+    align_to_huge_pages();
     let is_packaged = Path::new("Cargo.toml.orig").exists();
     // The link `web` puts the sources into a package. A checkout on Windows has no links.
     let web = env::current_dir()?.join(if is_packaged { "web" } else { "../../web" });
@@ -72,4 +73,12 @@ fn npm(dir: &Path, arguments: &str) -> io::Result<()> {
 
 fn watch(path: &Path) {
     println!("cargo::rerun-if-changed={}", path.display());
+}
+
+/// So that the system can map the program's code in huge pages: see `os::use_huge_pages`.
+fn align_to_huge_pages() {
+    let is = |key, value| env::var(key).is_ok_and(|it| it == value);
+    if is("CARGO_CFG_TARGET_OS", "linux") && is("CARGO_CFG_TARGET_ENV", "gnu") {
+        println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=0x200000");
+    }
 }

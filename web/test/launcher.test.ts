@@ -268,7 +268,7 @@ test("a page of another origin can neither drive it nor frame it, even with its 
   for (const path of [
     "/api/quit",
     "/api/worlds",
-    ...["play", "leave", "settings", "ask", "download"].map((verb) => `/api/worlds/1/${verb}`),
+    ...["play", "leave", "settings", "invite", "ask", "download"].map((verb) => `/api/worlds/1/${verb}`),
   ]) {
     expect(await status(path, { authorization, origin: "http://127.0.0.1:1" })).toBe(403);
     expect(await status(path, { authorization, origin: "null" })).toBe(403);

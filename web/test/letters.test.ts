@@ -28,7 +28,9 @@ function receive(friend: Partial<PenFriend> = {}): void {
 }
 
 async function write(text: string): Promise<void> {
-  await page.getByLabel("Your letter").fill(text);
+  const field = page.getByLabel("Your letter");
+  // The words of a letter that was given up may come back to the empty field just as it is filled.
+  await expect.poll(() => field.fill(text).then(() => field.inputValue())).toBe(text);
   await click("Send");
 }
 

@@ -2,7 +2,8 @@
 
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
+import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
+import { networkInterfaces } from "node:os";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { inFolder } from "@driftmoor/client/node";
@@ -113,4 +114,21 @@ test("a form that was closed while busy does not close the next", async () => {
   await Promise.all([ada.page.waitForResponse((it) => it.request().method() === "POST"), held[0]!()]);
   await ada.card("Skyhaven").getByText("alone").waitFor();
   expect(await ada.page.getByRole("dialog", { name: "Join a world" }).count()).toBe(1);
+});
+
+const isInAHome = Object.values(networkInterfaces())
+  .flat()
+  .some((it) => /^(10|192\.168|172\.(1[6-9]|2\d|3[01]))\./.test(it?.address ?? ""));
+
+test.runIf(isInAHome)("the family's machine becomes a door by one setting, and its invites have a link", async () => {
+  const [ada, port] = [await founder(), 20_000 + (process.pid % 10_000)];
+  // Or it would listen on the real network.
+  appendFileSync(`${ada.folder()}/config.toml`, `door-listen = "127.0.1.1:${port}"\n`);
+  await (await setting(ada, "Let phones and browsers in")).selectOption("from this home, by a link");
+  await ada.screenshot("door");
+  await ada.submit();
+  await ada.press("Skyhaven", "Invite");
+  expect(await ada.page.getByRole("textbox", { name: "Link" }).inputValue()).toContain(`:${port}/#`);
+  await ada.page.getByText("works only in the home").waitFor();
+  expect(await (await fetch(`http://127.0.1.1:${port}/`)).text()).toContain("<script");
 });

@@ -18,7 +18,8 @@ const faults: string[] = [];
 let browser: Browser;
 
 const PATIENCE = { timeout: 90_000, interval: 200 };
-const PORT = 20_000 + (process.pid % 10_000);
+/** Below the ports that peers and the system pick, since other tests listen on 127.0.0.1 too. Browsers refuse 10080. */
+const PORT = 11_000 + (process.pid % 3_000);
 /** Browsers count a name under `.localhost` as secure, as they do HTTPS. The other is as plain as a home's address. */
 const DOORS = { Secure: `http://door.localhost:${PORT}`, Plain: `http://home.test:${PORT + 1}` };
 
@@ -113,6 +114,39 @@ test("a phone types a name and plays, goes on when its door is paused, and loads
   await page.context().close();
 });
 
+test("a phone that was locked until its door gave it up comes back by the same door", async () => {
+  const page = await phone();
+  await page.goto(linkTo("Secure"));
+  await page.getByLabel("Your name").fill("Flo");
+  await button(page, "Play").tap();
+  await say(page, "good night");
+  await expect.poll(chat).toContain("Flo: good night");
+  const doorInUse = () => page.evaluate(() => JSON.parse(localStorage.getItem("visit ticket")!).doors[0]);
+  const [door, tab] = [await doorInUse(), await page.context().newCDPSession(page)];
+
+  await tab.send("Debugger.enable");
+  await tab.send("Debugger.pause");
+  await new Promise((resolve) => setTimeout(resolve, 33_000));
+  const unlocked = Date.now();
+  await tab.send("Debugger.disable");
+  await say(page, "good morning");
+  await expect.poll(chat, { interval: 20 }).toContain("Flo: good morning");
+  console.log(`saved ${Date.now() - unlocked} ms after the phone was unlocked`);
+  expect(await doorInUse()).toBe(door);
+  await page.context().close();
+});
+
+test("an invite that is made in the game has a link and its QR code", async () => {
+  const page = await phone();
+  await page.goto(run("Ada", "page"));
+  await page.getByRole("button", { name: /^Help/ }).tap();
+  for (const step of ["Invite a friend", "Make an invite"]) await button(page, step).tap();
+  expect(await page.getByRole("textbox", { name: "Link" }).inputValue()).toMatch(/^http:\/\/(door|home)\..*\/#./);
+  await page.getByAltText("The link as a QR code").evaluate((image: HTMLImageElement) => image.decode());
+  await screenshot(page, "visit-invite");
+  await page.context().close();
+});
+
 test("without WebCrypto a phone plays and reads a sealed letter, and its key moves to another phone and to a peer", async () => {
   const [page, link] = [await phone(), linkTo("Plain")];
   await page.goto(link);
@@ -155,6 +189,23 @@ test("without WebCrypto a phone plays and reads a sealed letter, and its key mov
   await expect.poll(() => run("Di", "act", "say", "installed")).toBeTruthy();
   expect(chat()).toContain("Di: installed");
   await other.getByText("another tab or on another device").waitFor();
+});
+
+test("a phone whose door closes in the middle of play goes on at another", async () => {
+  const page = await phone();
+  await page.goto(linkTo("Secure"));
+  await page.getByLabel("Your name").fill("Gus");
+  await button(page, "Play").tap();
+  await say(page, "before");
+  await expect.poll(chat).toContain("Gus: before");
+  const doorInUse = () => page.evaluate(() => JSON.parse(localStorage.getItem("visit ticket")!).doors[0]);
+  const door = await doorInUse();
+
+  run("Ada", "ban", JSON.parse(run(door === DOORS.Secure ? "Secure" : "Plain", "status", "--json")).peer);
+  await expect.poll(doorInUse).not.toBe(door);
+  await say(page, "after");
+  await expect.poll(chat).toContain("Gus: after");
+  await page.context().close();
 });
 
 test("a page signs no invite, order, action or loan for its door, and no login that it has not allowed", () => {

@@ -63,7 +63,7 @@ enum Task {
         #[arg(allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
-    /// Write docs/RESULTS.md and its plots from the reports in results/
+    /// Write results/README.md and its plots from the reports in results/
     Results(results::Options),
 }
 

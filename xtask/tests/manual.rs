@@ -32,7 +32,8 @@ fn anchors(text: &str) -> Vec<String> {
 
 #[test]
 fn every_link_leads_somewhere() {
-    let pages = files_under(&root().join("docs")).into_iter().chain([root().join("README.md")]);
+    let folders = ["docs", "journal", "audit", "results"].map(|folder| files_under(&root().join(folder)));
+    let pages = folders.into_iter().flatten().chain(["README.md", "CHANGELOG.md"].map(|page| root().join(page)));
     let mut broken = Vec::new();
     for page in pages.filter(|path| path.extension().is_some_and(|end| end == "md")) {
         for event in parse(&read(&page)) {

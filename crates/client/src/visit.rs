@@ -1,14 +1,17 @@
 //! Playing through a door, as a visitor's page does, for bots and tests. Only doors on plain HTTP can be reached.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::{SinkExt, StreamExt};
 use protocol::Dialect;
 use protocol::visit::{DoorRefusal, FromDoor, PATH, ToDoor};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use wire::{Data, DoorUrl, Identity, Invite, Loan, PeerId};
@@ -16,12 +19,17 @@ use wire::{Data, DoorUrl, Identity, Invite, Loan, PeerId};
 use crate::connection::{Socket, lost, upgrade};
 use crate::{Connection, Error};
 
-/// A door speaks every second.
-const SILENCE: Duration = Duration::from_millis(2500);
-const WELCOME_WITHIN: Duration = Duration::from_millis(1500);
+/// A door speaks twice a second.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A door that has not answered by then is still waited for, but the next is called too.
+const HEAD_START: Duration = Duration::from_millis(500);
+const WELCOME_WITHIN: Duration = Duration::from_secs(6);
 const LOAN: Duration = Duration::from_secs(600);
 const RENEW: Duration = Duration::from_secs(60);
 const PULSE: Duration = Duration::from_secs(5);
+const GONE_SILENT: &str = "the door has gone silent";
+/// Of a proxy's answer.
+const MAX_HEAD: usize = 16 << 10;
 
 /// A player without a peer. Clones share what is remembered from door to door.
 #[derive(Clone)]
@@ -29,12 +37,15 @@ pub struct Visit {
     key: Identity,
     invite: Invite,
     name: String,
+    proxy: Option<SocketAddr>,
     remembered: Arc<Mutex<Remembered>>,
 }
 
 struct Remembered {
     /// The next to be tried comes first.
     doors: VecDeque<DoorUrl>,
+    /// The last that fell silent in use.
+    silent: Option<DoorUrl>,
     last_login: u32,
     memory: Data,
 }
@@ -43,13 +54,30 @@ impl Visit {
     /// It begins at the invite's first door. In a guarded world the key must have [cost work](wire::Admission::find_identity).
     pub fn new(key: Identity, invite: Invite, name: &str) -> Self {
         let doors = invite.doors.iter().filter(|door| door.is_trusted).map(|door| door.url.clone()).collect();
-        let remembered = Arc::new(Mutex::new(Remembered { doors, last_login: 0, memory: Data::default() }));
-        Self { key, invite, name: name.into(), remembered }
+        let remembered =
+            Arc::new(Mutex::new(Remembered { doors, silent: None, last_login: 0, memory: Data::default() }));
+        Self { key, invite, name: name.into(), proxy: None, remembered }
+    }
+
+    /// It calls every door through this HTTP proxy.
+    pub fn through_proxy(self, proxy: SocketAddr) -> Self {
+        Self { proxy: Some(proxy), ..self }
+    }
+
+    /// It goes on from an earlier visit: with these doors, in this order, and with what the last one gave it to keep.
+    pub fn remembering(self, doors: impl IntoIterator<Item = DoorUrl>, memory: Data) -> Self {
+        *self.remembered() = Remembered { doors: doors.into_iter().collect(), silent: None, last_login: 0, memory };
+        self
     }
 
     /// The one in use, or the next to be tried.
     pub fn door(&self) -> Option<DoorUrl> {
         self.remembered().doors.front().cloned()
+    }
+
+    /// All that it knows, in the order in which they would be tried.
+    pub fn doors(&self) -> Vec<DoorUrl> {
+        self.remembered().doors.iter().cloned().collect()
     }
 
     fn remembered(&self) -> MutexGuard<'_, Remembered> {
@@ -59,15 +87,52 @@ impl Visit {
     /// Tries each door that it knows or hears of, once.
     pub async fn connect<D: Dialect>(&self) -> Result<Connection<D>, Error> {
         let (mut tried, mut failure) = (Vec::new(), lost("the invite names no door for visitors"));
-        while let Some(door) = self.door().filter(|door| !tried.contains(door)) {
-            match self.enter(&door).await {
+        while let Some((door, socket, lent_to)) = self.reach(&mut tried, &mut failure).await {
+            match self.enter(&door, socket, lent_to).await {
                 Ok(connection) => return Ok(connection),
                 Err(error) => failure = error,
             }
             self.demote(&door);
             tried.push(door);
+            // This one may have room again long before that one has been waited for.
+            tried.extend(self.remembered().silent.clone());
         }
         Err(failure)
+    }
+
+    /// The first to give its welcome, of the doors that have not been `tried`. Those that fail are added to them.
+    async fn reach(&self, tried: &mut Vec<DoorUrl>, failure: &mut Error) -> Option<(DoorUrl, Socket, PeerId)> {
+        let mut untried = self.remembered().doors.clone();
+        untried.retain(|door| !tried.contains(door));
+        let mut calls = JoinSet::new();
+        loop {
+            if let Some(door) = untried.pop_front() {
+                let this = self.clone();
+                calls.spawn(async move { (timeout(WELCOME_WITHIN, this.knock(&door)).await, door) });
+            }
+            let Ok(ended) = timeout(HEAD_START, calls.join_next()).await else { continue };
+            let (answer, door) = ended?.ok()?;
+            match answer.unwrap_or(Err(Error::TimedOut)) {
+                Ok((socket, lent_to)) => {
+                    let doors = &mut self.remembered().doors;
+                    doors.retain(|it| *it != door);
+                    doors.push_front(door.clone());
+                    return Some((door, socket, lent_to));
+                }
+                Err(error) => *failure = error,
+            }
+            self.demote(&door);
+            tried.push(door);
+        }
+    }
+
+    fn learn(&self, doors: &[String]) {
+        let known = &mut self.remembered().doors;
+        for named in doors.iter().rev().filter_map(|url| url.parse().ok()) {
+            if !known.contains(&named) {
+                known.insert(1.min(known.len()), named);
+            }
+        }
     }
 
     fn demote(&self, door: &DoorUrl) {
@@ -76,8 +141,12 @@ impl Visit {
         doors.push_back(door.clone());
     }
 
-    async fn enter<D: Dialect>(&self, door: &DoorUrl) -> Result<Connection<D>, Error> {
-        let (mut socket, lent_to) = timeout(WELCOME_WITHIN, self.knock(door)).await.map_err(|_| Error::TimedOut)??;
+    async fn enter<D: Dialect>(
+        &self,
+        door: &DoorUrl,
+        mut socket: Socket,
+        lent_to: PeerId,
+    ) -> Result<Connection<D>, Error> {
         let visit = {
             let (remembered, invite) = (self.remembered(), self.invite.to_string());
             let (last_login, memory) = (remembered.last_login, remembered.memory.clone());
@@ -95,6 +164,9 @@ impl Visit {
         let (this, door) = (self.clone(), door.clone());
         tokio::spawn(async move {
             if let Err(error) = this.attend(socket, lent_to, outgoing, &incoming).await {
+                if matches!(&error, Error::Lost(why) if why == GONE_SILENT) {
+                    this.remembered().silent = Some(door.clone());
+                }
                 this.demote(&door);
                 let _ = incoming.send(Err(error));
             }
@@ -107,18 +179,16 @@ impl Visit {
     }
 
     async fn knock(&self, door: &DoorUrl) -> Result<(Socket, PeerId), Error> {
-        let stream = TcpStream::connect((door.host(), door.port())).await.map_err(lost)?;
+        let stream = match self.proxy {
+            Some(proxy) => tunnel(proxy, door).await.map_err(lost)?,
+            None => TcpStream::connect((door.host(), door.port())).await.map_err(lost)?,
+        };
         let mut socket = upgrade(stream, format!("{door}{PATH}").replacen("http", "ws", 1)).await?;
         let first = socket.next().await.ok_or_else(|| lost("the door closed it"))?.map_err(lost)?;
         let Ok(FromDoor::DoorWelcome { key, doors, .. }) = serde_json::from_slice(&first.into_data()) else {
             return Err(lost("that is no door"));
         };
-        let known = &mut self.remembered().doors;
-        for named in doors.iter().filter_map(|url| url.parse().ok()) {
-            if !known.contains(&named) {
-                known.insert(1.min(known.len()), named);
-            }
-        }
+        self.learn(&doors);
         Ok((socket, key))
     }
 
@@ -145,7 +215,7 @@ impl Visit {
                     socket.send(request).await.map_err(lost)?;
                     continue;
                 }
-                () = tokio::time::sleep_until(heard + SILENCE) => return Err(lost("the door has gone silent")),
+                () = tokio::time::sleep_until(heard + SILENCE) => return Err(lost(GONE_SILENT)),
             };
             heard = Instant::now();
             if heard - lent >= RENEW {
@@ -167,9 +237,9 @@ impl Visit {
     }
 
     fn hear(&self, message: FromDoor) -> Result<Option<ToDoor>, Error> {
-        let mut remembered = self.remembered();
         match message {
             FromDoor::DoorAsks { questions } => {
+                let mut remembered = self.remembered();
                 remembered.last_login =
                     questions.iter().filter_map(|(_, it)| it.login()).fold(remembered.last_login, u32::max);
                 let answer = |question: &wire::Question| question.answer(&self.key).map(|it| Data(it.into()));
@@ -177,12 +247,28 @@ impl Visit {
                     answers: questions.iter().map(|(id, it)| (*id, answer(it))).collect(),
                 }));
             }
-            FromDoor::DoorMemory { memory } => remembered.memory = memory,
-            FromDoor::DoorRefuses { why: DoorRefusal::Full, message } => return Err(Error::Lost(message)),
+            FromDoor::DoorMemory { memory } => self.remembered().memory = memory,
+            FromDoor::DoorOthers { doors } => self.learn(&doors),
+            FromDoor::DoorRefuses { why: DoorRefusal::Full | DoorRefusal::Closed, message } => {
+                return Err(Error::Lost(message));
+            }
             FromDoor::DoorRefuses { message, .. } => return Err(Error::Declined(message)),
             FromDoor::DoorWelcome { .. } | FromDoor::DoorPulse => {}
         }
         Ok(None)
+    }
+}
+
+async fn tunnel(proxy: SocketAddr, door: &DoorUrl) -> std::io::Result<TcpStream> {
+    let (mut stream, mut head) = (TcpStream::connect(proxy).await?, Vec::new());
+    let to = if door.host().contains(':') { format!("[{}]", door.host()) } else { door.host().into() };
+    stream.write_all(format!("CONNECT {to}:{0} HTTP/1.1\r\nHost: {to}:{0}\r\n\r\n", door.port()).as_bytes()).await?;
+    while !head.ends_with(b"\r\n\r\n") && head.len() < MAX_HEAD {
+        head.push(stream.read_u8().await?);
+    }
+    match head.split(|&byte| byte == b' ').nth(1) {
+        Some(b"200") => Ok(stream),
+        _ => Err(std::io::Error::other(format!("the proxy at {proxy} does not lead to {door}"))),
     }
 }
 

@@ -12,7 +12,7 @@
 //! ```
 //!
 //! Only bytes and plain numbers cross these calls, and none calls back, so a sandboxed module could stand behind them.
-//! `docs/A-NEW-GAME.md` builds a whole game on them.
+//! `docs/EXTENDING.md` builds a whole game on them.
 //!
 //! # What a game must keep to
 //!
@@ -152,6 +152,11 @@ pub trait Game: Send + Sync {
 
     /// The letters in the private part of a [`Cell::glimpse`]: each writer's together, in the order in which they came.
     fn letters(&self, _private: &[u8]) -> Vec<Letter> {
+        Vec::new()
+    }
+
+    /// The names, as in [`Cell::drop_doubles`], of the things that this event has used up.
+    fn used_up(&self, _event: &[u8]) -> Vec<Bytes> {
         Vec::new()
     }
 

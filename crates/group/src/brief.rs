@@ -22,6 +22,7 @@ pub struct Brief {
     incarnations: Vec<PlacedIncarnation>,
     anchor: BriefAnchor,
     evidence: Option<Box<Evidence>>,
+    is_unhurried: bool,
     body: Body,
     check: [u8; 6],
 }
@@ -52,6 +53,7 @@ impl Group {
                 anchor => BriefAnchor::Whole(anchor),
             },
             evidence: message.evidence.clone(),
+            is_unhurried: message.is_unhurried,
             body: message.body.clone(),
             check: check_of(message),
         })
@@ -59,7 +61,7 @@ impl Group {
 
     /// The message that `sender` has abbreviated, unless this replica differs from the sender's in what was left out.
     pub fn expand(&self, sender: PeerId, brief: Brief) -> Option<Message> {
-        let Brief { epoch, config, incarnations, anchor, evidence, body, check } = brief;
+        let Brief { epoch, config, incarnations, anchor, evidence, is_unhurried, body, check } = brief;
         let message = Message {
             from: self.config().on_peer(sender)?.id,
             to: self.me,
@@ -71,6 +73,7 @@ impl Group {
                 BriefAnchor::Whole(anchor) => anchor,
             },
             evidence,
+            is_unhurried,
             body,
         };
         (check_of(&message) == check).then_some(message)

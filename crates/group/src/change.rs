@@ -46,6 +46,8 @@ pub(crate) struct Spacing {
     undo: Option<Box<Change>>,
     /// Whose demotion that change was, if it left more than a pair.
     demoted: Option<MemberId>,
+    /// The last change that was [made quietly](Group::change_quietly).
+    pub quiet: Index,
 }
 
 struct Waiting {
@@ -82,7 +84,23 @@ impl Group {
         self.node.propose(Bytes::new())
     }
 
-    /// The same, in place of any other whose roll call is under way.
+    /// The same for a step of a repair that nobody has to know of before the next. If it changes no vote, and the group has voters to
+    /// spare, the news of its commit rides on the next entry like any other's. That saves a round.
+    pub fn change_quietly(&mut self, change: Change) -> bool {
+        let keeps_votes = self.config().after(Index(0), change).is_some_and(|next| next.has_voters_of(self.config()));
+        let is_proposed = self.change(change);
+        let tip = self.tip().index;
+        if is_proposed
+            && keeps_votes
+            && self.has_voters_to_spare()
+            && let Some(spacing) = self.spacing()
+        {
+            spacing.quiet = tip;
+        }
+        is_proposed
+    }
+
+    /// The same as [`change`](Self::change), in place of any other whose roll call is under way.
     pub fn change_instead(&mut self, change: Change) -> bool {
         if let Phase::Coordinating(reign) = &mut self.phase {
             reign.spacing.waiting.take_if(|waiting| waiting.change != change);
@@ -198,11 +216,11 @@ impl Group {
         self.has_untold_successor && self.config().voters().count() == 1 && !self.is_defunct()
     }
 
-    /// Whether it has committed its own demotion, and the two who are left have yet to settle. Neither can learn of that
-    /// change, or undo it, without the other or this member.
+    /// Whether it has been demoted, and the two who are left have yet to settle. Neither can learn of that change, or undo it,
+    /// without the other or this member.
     pub fn has_left_an_unsettled_pair(&self) -> bool {
         let config = self.config();
-        self.has_unseated_itself && config.unsettled && config.demoted().is_some_and(|it| it.id == self.me)
+        config.unsettled && config.demoted().is_some_and(|it| it.id == self.me)
     }
 
     /// Whether a learner's admission is proposed and not yet applied.
@@ -316,17 +334,14 @@ impl Group {
             // kept until others say `Removed`: before that, it may be the only one that knows.
             _ if change.unseats(self.me) => {
                 self.has_untold_successor = coordinating && config.voters().count() == 1;
-                self.has_unseated_itself = coordinating || self.node.leader().is_none();
                 self.undo_change();
                 self.step_down();
             }
             Change::Remove(member) => {
                 self.incarnations.forget(|id| id == member);
                 self.on_disclaimer(member, self.epoch());
-                if let Some(removed) = before.get(member).filter(|_| coordinating) {
-                    // Like all in the outbox this waits for our write, so we never need its vote again.
-                    let dismissal = if has_our_log { self.dismissal() } else { Body::Removed { seconded: false } };
-                    self.outbox.push((removed.contact, self.envelope(member, self.epoch(), dismissal)));
+                if let Some(&removed) = before.get(member).filter(|_| coordinating) {
+                    self.dismiss(removed, has_our_log);
                 }
             }
             // It may have coordinated, and has stepped down if it knows.

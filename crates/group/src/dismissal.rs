@@ -2,8 +2,9 @@
 
 use wire::MemberId;
 
+use crate::group::Phase;
 use crate::message::Body;
-use crate::{Group, Output};
+use crate::{Group, Member, Output};
 
 impl Group {
     /// A member has said so, and certificates bear it out.
@@ -30,6 +31,36 @@ impl Group {
     /// A later group that no certificate leads to has no seat for this member. That makes it defunct, and erases nothing.
     pub fn note_left_behind(&mut self) {
         self.left_behind_at = self.config().index;
+    }
+
+    /// Tells a member that its removal is committed. On one member's word it would ask all the others, so a large group's coordinator
+    /// waits until it can speak for two.
+    pub(crate) fn dismiss(&mut self, removed: Member, has_our_log: bool) {
+        let can_wait = self.has_voters_to_spare();
+        match &mut self.phase {
+            Phase::Coordinating(reign) if has_our_log && can_wait => reign.undismissed.push(removed),
+            _ if has_our_log => self.send_dismissal(removed, self.dismissal()),
+            _ => self.send_dismissal(removed, Body::Removed { seconded: false }),
+        }
+    }
+
+    pub(crate) fn send_due_dismissals(&mut self) {
+        if self.reign().is_none_or(|reign| reign.undismissed.is_empty()) {
+            return;
+        }
+        let dismissal = self.dismissal();
+        if (dismissal == Body::Removed { seconded: true } || self.is_handing_over())
+            && let Phase::Coordinating(reign) = &mut self.phase
+        {
+            for removed in std::mem::take(&mut reign.undismissed) {
+                self.send_dismissal(removed, dismissal.clone());
+            }
+        }
+    }
+
+    /// Like all in the outbox this waits for our write, so we never need its vote again.
+    fn send_dismissal(&mut self, removed: Member, dismissal: Body) {
+        self.outbox.push((removed.contact, self.envelope(removed.id, self.epoch(), dismissal)));
     }
 
     /// A coordinator speaks for two once another voter has the configuration, or if there is no other.

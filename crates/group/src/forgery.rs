@@ -121,6 +121,7 @@ impl Message {
             incarnations: Incarnations::default(),
             anchor: LogAnchor::None,
             evidence: None,
+            is_unhurried: false,
             body,
         }
     }

@@ -50,6 +50,7 @@ pub struct Group {
     pub(crate) held: VecDeque<Held>,
     /// Raft's number for entries that are durable, and wait for the next write to [seal](crate::ready) them.
     pub(crate) unsealed: Option<u64>,
+    pub(crate) slack: crate::slack::Slack,
     pub(crate) outputs: Vec<Output>,
     pub(crate) signer: Signer,
     pub(crate) chain: CertificateLog,
@@ -67,8 +68,6 @@ pub struct Group {
     pub(crate) left_behind_at: Index,
     /// It has committed the loss of its own vote, as one of two, and the other has yet to show that it knows.
     pub(crate) has_untold_successor: bool,
-    /// It followed no coordinator when it last lost its vote, so it may be the only one to know.
-    pub(crate) has_unseated_itself: bool,
     /// A bit for each place in the configuration whose peer has said that it has no such seat.
     pub(crate) vacated: u32,
     /// And for each whose member was unconfirmed when it last asked anything.
@@ -110,6 +109,7 @@ impl Group {
             outbox: Vec::new(),
             held: VecDeque::new(),
             unsealed: None,
+            slack: Default::default(),
             outputs: Vec::new(),
             signer,
             chain,
@@ -123,7 +123,6 @@ impl Group {
             dismissed_by: None,
             left_behind_at: Index(0),
             has_untold_successor: false,
-            has_unseated_itself: false,
             vacated: 0,
             unconfirmed: 0,
             excuses: Excuses::default(),
@@ -150,8 +149,10 @@ impl Group {
             Repute::CatchingUp if proven => group.catch_up(now),
             _ => group.unconfirm(now),
         }
-        if let Repute::Unconfirmed(doubt) = group.persisted.repute {
-            group.doubt_disk(doubt);
+        match group.persisted.repute {
+            Repute::Unconfirmed(doubt) => group.doubt_disk(doubt),
+            Repute::Unseated(doubt, at) => group.resume_unseated(doubt, at),
+            Repute::Confirmed | Repute::CatchingUp => {}
         }
         group.abandon_unfinished_rollback(now);
         group
@@ -259,8 +260,9 @@ impl Group {
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.snapshot()))),
             Body::Reclaim => self.on_reclaim(from),
             Body::Fetched(snapshot) if self.doubt().is_none() => self.on_candidates_log(now, message.epoch, *snapshot),
-            Body::Vouch { tip, committed, is_witness } if self.is_better_unheard(from, tip, committed, is_witness) => {}
-            Body::Vouch { tip, is_witness, .. } => self.on_vouch(now, &message, tip, is_witness),
+            Body::Vouch { tip, committed, is_witness, .. }
+                if self.is_better_unheard(from, tip, committed, is_witness) => {}
+            Body::Vouch { tip, is_witness, is_proven, .. } => self.on_vouch(now, &message, tip, is_witness, is_proven),
             Body::Fetched(snapshot) => self.on_fetched(now, sender.id, from, message.epoch, *snapshot),
             Body::Vacant => self.on_vacant(from),
             Body::Unfilled if !self.node.is_leader() => self.on_unwoken_founder(now, from),
@@ -330,6 +332,7 @@ impl Group {
         if self.is_open() && !self.is_established() && self.backlog() <= EAGER_ENTRIES {
             self.node.resume_probes();
         }
+        self.slack.end();
         (self.is_open() && self.node.propose(data)).then(|| self.tip().index)
     }
 
@@ -343,12 +346,13 @@ impl Group {
     pub fn save_checkpoint(&mut self, index: Index, state: Bytes, chunks: ChunkList, verdict: Verdict, keep: u64) {
         assert!((self.checkpoint().index..=self.applied()).contains(&index), "a checkpoint never goes back");
         let keep = keep.max(self.needed_through(index).unwrap_or(0));
-        let log = self.node.store_mut();
+        let (log, earlier) = (self.node.store_mut(), self.outputs.len());
         log.set_checkpoint(index, state, chunks);
         log.forget_through(Index(index.0.saturating_sub(keep)));
         self.outputs.push(Output::Put(records::CHECKPOINT, log.checkpoint.record()));
         self.outputs.push(Output::Erase(records::entry_slot(Index(0))..records::entry_slot(index.next())));
         verdict.0.inspect(|certificate| self.chain.set_checkpoint(certificate, &mut self.outputs));
+        self.slack.edits += self.outputs.len() - earlier;
     }
 
     /// Frees the memory that only a busy replica needs. It changes nothing else, but the next message costs more.
@@ -513,7 +517,8 @@ impl Group {
             None
         };
         let evidence = checkpoint.map(|it| Box::new(Evidence { checkpoint: Some(it), ..Evidence::default() }));
-        Message { from: self.me, to, epoch, config: self.config().index, incarnations, anchor, evidence, body }
+        let (config, is_unhurried) = (self.config().index, self.slack.covers_append(&body));
+        Message { from: self.me, to, epoch, config, incarnations, anchor, evidence, is_unhurried, body }
     }
 
     pub(crate) fn tell(&mut self, to: MemberId, body: Body) {
@@ -544,6 +549,12 @@ impl Group {
         match &message.body {
             // Raft would panic on these, which no member in good order sends.
             Body::Heartbeat { committed } if *committed > last => return,
+            // A request for votes leaves only once the log is on disk, so this one was not asked for.
+            Body::Ballot { pre_vote: false, granted: true, .. }
+                if self.node.is_campaigning() && !self.node.is_all_written() =>
+            {
+                return;
+            }
             Body::Appended { index, .. } if *index > last && message.epoch == self.epoch() => return,
             Body::Append { after, entries, .. }
                 if message.epoch < self.epoch() && self.planted.has(Bug::AcceptDeposedCoordinator) =>
@@ -565,6 +576,7 @@ impl Group {
         }
         // The other of two has polled, or has not been away.
         self.awaits_poll &= !self.config().get(from).is_some_and(|member| member.voter);
+        self.slack.hear(&message);
         self.node.step(message);
         if is_vote_request && self.vote() == Some(from) && ballot != (self.epoch(), self.vote()) {
             // If it wins, its first entry has to pass its uplink's queue as the vote request did.

@@ -54,6 +54,7 @@ mod renunciation;
 mod repeats;
 mod replication;
 mod restart;
+mod slack;
 mod standby;
 mod succession;
 mod thrift;
@@ -72,6 +73,7 @@ pub use log::{Entry, LogSnapshot, Payload};
 pub use message::Message;
 pub use receipt::Receipt;
 pub use restart::{Doubt, Refutation};
+pub use slack::WRITE_SLACK;
 pub use succession::Rank;
 #[cfg(doc)]
 use wire::MemberId;
@@ -110,12 +112,12 @@ pub trait Liveness {
     fn may_begin(&self) -> bool {
         true
     }
-    /// Whether nobody waits for the cell, and many others share the line. Bytes then count for more than time.
-    fn is_at_leisure(&self) -> bool {
-        false
-    }
     /// Whether something as long as a snapshot still waits for this peer's own uplink, on its way to `peer`.
     fn is_copying_to(&self, _peer: PeerId) -> bool {
+        false
+    }
+    /// The same for entries that `peer` has missed, which yield to a busy cell's events.
+    fn has_entries_queued_for(&self, _peer: PeerId) -> bool {
         false
     }
     /// Whether chunks for anybody wait for this peer's uplink, or are about to.

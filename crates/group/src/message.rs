@@ -20,6 +20,8 @@ pub struct Message {
     pub(crate) incarnations: Incarnations,
     pub(crate) anchor: LogAnchor,
     pub(crate) evidence: Option<Box<Evidence>>,
+    /// Nobody waits for the entries in it: see [`slack`](crate::slack).
+    pub(crate) is_unhurried: bool,
     pub(crate) body: Body,
 }
 
@@ -89,6 +91,8 @@ pub(crate) enum Body {
         committed: Tip,
         /// Otherwise the sender's own disk is in doubt, so what its log lacks shows nothing.
         is_witness: bool,
+        /// Otherwise the sender has rebooted too, and its disk may have gone back without a trace.
+        is_proven: bool,
     },
     Fetch,
     Fetched(Box<LogSnapshot>),
@@ -260,6 +264,11 @@ impl Message {
             && self.snapshot().is_none()
     }
 
+    /// Whether its receiver may put off writing its entries.
+    pub fn is_unhurried(&self) -> bool {
+        self.is_unhurried
+    }
+
     /// Whether it is long, and nothing waits for it.
     pub fn is_bulk(&self) -> bool {
         self.body == Body::Past
@@ -337,6 +346,7 @@ impl Message {
             incarnations: self.incarnations.clone(),
             anchor: LogAnchor::None,
             evidence: None,
+            is_unhurried: false,
             body,
         }
     }

@@ -20,6 +20,7 @@ pub(crate) struct Held {
     /// It changed the epoch, the vote or the incarnations, or left one voter, so not even a coordinator may speak
     /// before it is durable.
     solemn: bool,
+    pub can_wait: bool,
     pub messages: Vec<(Contact, Message)>,
 }
 
@@ -69,12 +70,13 @@ impl Group {
         let is_left_alone = self.outputs.iter().any(|out| matches!(out, Output::ConfigurationChanged))
             && self.config().has_only(self.me);
         let (solemn, seals) = (self.has_new_hard_state() || is_left_alone, self.unsealed.take());
-        let edits = self.outputs.iter().any(|out| matches!(out, Output::Put(..) | Output::Erase(_)));
-        let writes = solemn || edits || seals.is_some();
+        let edits = self.outputs.iter().filter(|out| matches!(out, Output::Put(..) | Output::Erase(_))).count();
+        let can_wait = std::mem::take(&mut self.slack.edits) == edits && !solemn && seals.is_none();
+        let writes = solemn || edits > 0 || seals.is_some();
         if writes {
             self.persisted = self.hard_state();
             self.outputs.push(Output::Put(records::HARD_STATE, encode(&self.persisted)));
-            self.held.push_back(Held { write, ready: None, seals, solemn, messages: Vec::new() });
+            self.held.push_back(Held { write, ready: None, seals, solemn, can_wait, messages: Vec::new() });
         }
 
         // A coordinator sends entries while it writes them.
@@ -84,6 +86,7 @@ impl Group {
         match self.held.back_mut() {
             Some(held) => {
                 held.ready = ready.or(held.ready);
+                held.can_wait &= self.outbox.iter().all(|(_, message)| self.slack.covers_answer(message));
                 held.messages.append(&mut self.outbox);
             }
             None => {
@@ -106,10 +109,14 @@ impl Group {
 
     /// Sends a coordinator's word that vouches for no write of its own, and so need not wait for a slow disk.
     pub(crate) fn tell_at_once(&mut self, to: MemberId, body: Body) {
-        if self.is_writing_hard_state() {
-            self.tell(to, body);
-        } else if let Some(contact) = self.contact(to) {
-            self.outputs.push(Output::Send(contact, self.envelope(to, self.epoch(), body)));
+        self.send_at_once(self.envelope(to, self.epoch(), body));
+    }
+
+    pub(crate) fn send_at_once(&mut self, message: Message) {
+        match self.contact(message.to) {
+            Some(contact) if self.is_writing_hard_state() => self.outbox.push((contact, message)),
+            Some(contact) => self.outputs.push(Output::Send(contact, message)),
+            None => {}
         }
     }
 
@@ -178,12 +185,14 @@ impl Group {
         }
         for (index, mut entry) in entries {
             self.outputs.push(Output::Put(records::entry_slot(index), entry.record()));
+            self.slack.edits += usize::from(self.slack.covers(index));
             self.node.store_mut().put(index, entry);
         }
     }
 
     pub(crate) fn address(&mut self, now: Time, Outgoing { to, epoch, body }: Outgoing) -> Option<(Contact, Message)> {
         let body = match body {
+            Some(body) if self.can_ride_on_next_entry(to, &body) => return None,
             Some(body) if epoch == self.epoch() => {
                 let body = self.withhold(to, body)?;
                 self.batch(now, to, body).and_then(|body| self.without_repeats(now, to, body))?

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
 
 use crate::certificate::CertificateLog;
-use crate::log::NUMBER_LIMIT;
+use crate::log::{NUMBER_LIMIT, Tip};
 use crate::restart::{Doubt, Incarnations};
 use crate::undo::Undo;
 use crate::{Checkpoint, Configuration, Entry, LogSnapshot, Payload};
@@ -57,6 +57,8 @@ pub(crate) enum Repute {
     Unconfirmed(Doubt),
     /// Its mark stands, but it has heard of an entry that it lacks.
     CatchingUp,
+    /// Unconfirmed, and in doubt only because a doubted twin took its seat when its log ended here.
+    Unseated(Doubt, Tip),
 }
 
 /// A replica as read from its slots.
@@ -95,7 +97,10 @@ impl Stored {
 
     /// What was known against its disk, unless it had been confirmed.
     pub fn doubt(&self) -> Option<Doubt> {
-        if let Repute::Unconfirmed(doubt) = self.hard_state.repute { Some(doubt) } else { None }
+        match self.hard_state.repute {
+            Repute::Unconfirmed(doubt) | Repute::Unseated(doubt, _) => Some(doubt),
+            Repute::Confirmed | Repute::CatchingUp => None,
+        }
     }
 
     /// `None` unless the slots, given in order, hold one whole replica.

@@ -70,6 +70,11 @@ impl Group {
         }
     }
 
+    /// Whether a handover waits for its notice to run out.
+    pub fn has_given_notice(&self) -> bool {
+        self.reign().and_then(|reign| reign.standby).is_some_and(|it| it.takes_over_at != Time::NEVER)
+    }
+
     /// Begins a handover whose notice has run out. Returns when to look again.
     pub(crate) fn mind_standby(&mut self, now: Time, peers: &impl Liveness) -> Time {
         let Phase::Coordinating(reign) = &mut self.phase else { return Time::NEVER };

@@ -14,7 +14,7 @@ use wire::{Index, MemberId, Time};
 use crate::group::Phase;
 use crate::message::Body;
 use crate::replication::USUAL_GAP;
-use crate::{Group, Liveness, Payload, Standing};
+use crate::{Group, Liveness, Message, Payload, Standing, WRITE_SLACK};
 
 /// A group with fewer voters has too few to spare.
 const LEAST_VOTERS: usize = 7;
@@ -24,6 +24,8 @@ const BATCH_BYTES: usize = 800;
 const BATCH_AGE: Duration = Duration::from_millis(1500);
 /// Where entries are rarer than usual, it would then hold only one or two.
 const SPARSE_BATCH_AGE: Duration = Duration::from_secs(4);
+/// There a race is held no more often than this, and the batches between races are [unhurried](crate::slack).
+const SPARSE_RACES: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) enum Thrift {
@@ -43,8 +45,11 @@ pub(crate) struct Batching {
     patience: Duration,
     /// For each of the other voters, all its appends as one.
     batches: Vec<(MemberId, Option<Body>)>,
+    raced_at: Time,
     since: Time,
     last_entry: Time,
+    /// Until then the followers may put off writing that, so a wait shows nothing.
+    slack_until: Time,
 }
 
 impl Thrift {
@@ -57,6 +62,10 @@ impl Thrift {
 }
 
 impl Group {
+    pub(crate) fn has_voters_to_spare(&self) -> bool {
+        self.config().voters().count() >= LEAST_VOTERS
+    }
+
     /// Without thrift, all followers who keep up are sent the same entries at the same time. It lasts for this epoch.
     pub fn set_thrifty(&mut self, is_thrifty: bool) {
         if let Phase::Coordinating(reign) = &mut self.phase
@@ -71,6 +80,11 @@ impl Group {
         self.reign().is_some_and(|reign| reign.prompt.contains(&member))
     }
 
+    /// Whether some followers now get their entries in batches.
+    pub fn is_batching(&self) -> bool {
+        self.reign().is_some_and(|reign| matches!(reign.thrift, Thrift::On(_)))
+    }
+
     /// Takes an append into its receiver's batch, or else gives it back to be sent.
     pub(crate) fn batch(&mut self, now: Time, to: MemberId, append: Body) -> Option<Body> {
         let Phase::Coordinating(reign) = &mut self.phase else { return Some(append) };
@@ -80,13 +94,15 @@ impl Group {
         let is_new = is_routine && last == self.node.last_index();
         let race = Thrift::Racing { entry: last, began: now, finishers: Vec::new() };
         let Thrift::On(batching) = &mut reign.thrift else {
-            if is_new && reign.is_thrifty && matches!(reign.thrift, Thrift::Off) && reign.resigns_at.is_none() {
+            let is_fair = is_new && !self.slack.covers(last);
+            if is_fair && reign.is_thrifty && matches!(reign.thrift, Thrift::Off) && reign.resigns_at.is_none() {
                 reign.thrift = race;
             }
             return Some(append);
         };
         let Some((_, batch)) = batching.batches.iter_mut().find(|(id, _)| *id == to) else { return Some(append) };
         batching.last_entry = now;
+        batching.slack_until = if self.slack.covers(last) { now + WRITE_SLACK } else { batching.slack_until.min(now) };
         match batch {
             Some(Body::Append { after: start, entries: waiting, committed: told })
                 if is_new && start.index.0 + waiting.len() as u64 == after.index.0 =>
@@ -114,6 +130,17 @@ impl Group {
         }
     }
 
+    fn send_batches_unhurried(&mut self, now: Time) {
+        let Phase::Coordinating(reign) = &mut self.phase else { return };
+        let Thrift::On(batching) = &mut reign.thrift else { return };
+        batching.since = now;
+        let batches = Vec::from_iter(batching.batches.iter_mut().filter_map(|(to, batch)| Some((*to, batch.take()?))));
+        for (member, batch) in batches {
+            let message = Message { is_unhurried: true, ..self.envelope(member, self.epoch(), batch) };
+            self.send_at_once(message);
+        }
+    }
+
     /// Judges a race, or ends the batching if it is time to. Returns when to look again.
     pub(crate) fn mind_thrift(&mut self, now: Time, peers: &impl Liveness) -> Time {
         let Some(reign) = self.reign() else { return Time::NEVER };
@@ -134,13 +161,32 @@ impl Group {
         let is_full = waiting.len() >= BATCH_ENTRIES
             || waiting.iter().map(|entry| entry.size()).sum::<usize>() >= BATCH_BYTES
             || batching.last_entry - batching.since >= if reign.gap > USUAL_GAP { SPARSE_BATCH_AGE } else { BATCH_AGE };
-        let overdue = reign.waiting_since().map_or(Time::NEVER, |since| since + batching.patience);
+        let is_unhurried = self.slack.covers(self.node.last_index());
+        let overdue =
+            reign.waiting_since().map_or(Time::NEVER, |since| since.max(batching.slack_until) + batching.patience);
         let due = overdue.min(batching.last_entry + reign.lull());
-        if !is_full && now < due && reign.prompt.iter().all(is_up) {
+        let is_well = now < due && reign.prompt.iter().all(is_up);
+        if is_well && !is_full {
             return due;
         }
         // Only a batch that leaves with the entry makes a fair race.
-        let is_fair = batching.last_entry == now;
+        let is_fair = batching.last_entry == now && !is_unhurried;
+        let has_just_raced = reign.gap > USUAL_GAP && now - batching.raced_at < SPARSE_RACES;
+        if is_well && (is_unhurried || has_just_raced) {
+            self.send_batches_unhurried(now);
+            return Time::NEVER;
+        }
+        tracing::trace!(
+            why = if is_well {
+                "full"
+            } else if now >= overdue {
+                "overdue"
+            } else {
+                "lull"
+            },
+            is_fair,
+            "thrift"
+        );
         self.stop_batching();
         if let (true, Phase::Coordinating(reign)) = (is_fair, &mut self.phase) {
             reign.thrift = Thrift::Racing { entry: self.node.last_index(), began: now, finishers: Vec::new() };
@@ -170,7 +216,14 @@ impl Group {
             let batches = followers().filter(|it| !prompt.contains(&it.id)).map(|it| (it.id, None)).collect();
             let patience = (now - *began) * 3 / 2;
             reign.prompt = prompt;
-            reign.thrift = Thrift::On(Box::new(Batching { patience, batches, since: now, last_entry: now }));
+            reign.thrift = Thrift::On(Box::new(Batching {
+                patience,
+                batches,
+                raced_at: now,
+                since: now,
+                last_entry: now,
+                slack_until: now,
+            }));
         }
     }
 }

@@ -152,11 +152,16 @@ impl Vitals {
         self.delay_ms >= Self::STRAINED_MS
     }
 
-    /// The same, for a cause that would not follow its duties to another peer.
+    /// The part of its delay that its own traffic does not cause.
+    pub fn foreign_delay_ms(&self) -> u16 {
+        self.delay_ms.saturating_sub(self.load_ms)
+    }
+
+    /// Whether it is slow for a cause that would not follow its duties to another peer.
     pub fn is_slowed_by_others(&self) -> bool {
         // An upload that has just begun passes for our own load, until a probe has got through.
         let is_unexplained = self.is_overrun() && self.spare_kbit > self.uplink_kbit / 3;
-        self.delay_ms.saturating_sub(self.load_ms) >= Self::STRAINED_MS || is_unexplained
+        self.foreign_delay_ms() >= Self::STRAINED_MS || is_unexplained
     }
 
     /// Its limit of datagrams a second, or else more than any cell asks for.

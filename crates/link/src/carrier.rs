@@ -20,6 +20,8 @@ const KNOCK_GAP: Duration = Duration::from_millis(200);
 const WITHOUT_UDP: Duration = Duration::from_secs(1);
 /// For a proxy, TCP, TLS and the WebSocket, across an ocean.
 const TO_OPEN: Duration = Duration::from_secs(4);
+/// Doors often vanish together, so where there is another to try, the first call gets only this long. Each next gets as much more.
+const FIRST_TRY: Duration = Duration::from_millis(1200);
 /// A door that is silent for this long has gone. TCP has repeated a lost segment three times by then.
 const DOOR_SILENCE: Duration = Duration::from_millis(2500);
 /// Between knocks while a door carries us.
@@ -45,6 +47,8 @@ pub struct Carrier {
     serial: u32,
     /// The calls since one was last answered, or UDP was.
     failures: usize,
+    /// Those of them that were given up in silence.
+    timeouts: u32,
     knocks: Vec<SessionId>,
     pub wake: Time,
 }
@@ -72,7 +76,15 @@ enum State {
 
 impl Carrier {
     pub fn new() -> Self {
-        Self { doors: Vec::new(), state: State::Udp, serial: 0, failures: 0, knocks: Vec::new(), wake: Time::NEVER }
+        Self {
+            doors: Vec::new(),
+            state: State::Udp,
+            serial: 0,
+            failures: 0,
+            timeouts: 0,
+            knocks: Vec::new(),
+            wake: Time::NEVER,
+        }
     }
 
     /// A datagram of a session has come from there.
@@ -143,16 +155,26 @@ impl Links {
         self.transport.doors.own
     }
 
+    /// The same, unless it has been given up, and no other has answered yet.
+    pub fn answering_door(&self) -> Option<Contact> {
+        self.own_door().filter(|_| matches!(self.carrier.state, State::Carried { .. }))
+    }
+
     pub(crate) fn tend_carrier(&mut self, now: Time) {
         let carrier = &mut self.carrier;
         // After a pause, the silence was our own.
         let has_slept = now - carrier.wake > QUIET;
+        let to_open =
+            if carrier.doors.len() > 1 { TO_OPEN.min(FIRST_TRY * carrier.timeouts.saturating_add(1)) } else { TO_OPEN };
         match &mut carrier.state {
             State::Unanswered(since) if has_slept => *since = now,
             State::Carried { heard, .. } if has_slept => *heard = now,
             State::Unanswered(since) if now - *since >= WITHOUT_UDP => carrier.call_next(now),
             State::Resting { until } if now >= *until => carrier.call_next(now),
-            State::Calling { since, .. } if now - *since >= TO_OPEN => carrier.give_up_call(now),
+            State::Calling { since, .. } if now - *since >= to_open => {
+                carrier.timeouts = carrier.timeouts.saturating_add(1);
+                carrier.give_up_call(now)
+            }
             &mut State::Carried { door, heard, .. } if now - heard >= DOOR_SILENCE => carrier.give_up_door(now, door),
             _ => {}
         }
@@ -219,7 +241,7 @@ impl Links {
     fn use_door(&mut self, now: Time, door: Contact) {
         tracing::info!("no UDP gets through, so this peer plays through the door of {:.8}", door.id);
         self.carrier.state = State::Carried { door, heard: now, udp_answers: 0, awaits_udp: false };
-        (self.carrier.failures, self.carrier.wake) = (0, now + CARRIED_GAP);
+        (self.carrier.failures, self.carrier.timeouts, self.carrier.wake) = (0, 0, now + CARRIED_GAP);
         let dialled = self.table.select(|link| link.is_partner() || link.used_at.is_some() && !link.is_cold(now));
         self.transport.go_through(now, door, |peer| Some(self.table.get(peer)?.contact));
         self.outputs.extend(self.transport.reset_by.drain(..).map(Output::Reset));
@@ -233,6 +255,7 @@ impl Links {
     /// Each link then finds its direct path, as it does beside any forwarder.
     fn use_udp(&mut self, now: Time) {
         (self.carrier.state, self.carrier.failures, self.carrier.wake) = (State::Udp, 0, Time::NEVER);
+        self.carrier.timeouts = 0;
         self.carrier.knocks.clear();
         if let Some(door) = self.transport.doors.own.take() {
             tracing::info!("UDP gets through again");

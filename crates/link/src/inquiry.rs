@@ -153,7 +153,16 @@ impl Links {
         // A handshake, and perhaps one with its rendezvous peer first.
         let trips = if link.is_cold(now) { 2 + u32::from(link.contact.via.is_some()) } else { 1 };
         let theirs = Duration::from_millis(link.card.map_or(0, |card| card.vitals.delay_ms).into());
-        ((answer + self.queue(now)) * trips + theirs + self.allowance(now, slot)).min(MAX_PATIENCE)
+        ((answer + self.queue(now)) * trips + theirs + self.allowance(now, slot) + self.time_to_answer_all(slot))
+            .min(MAX_PATIENCE)
+    }
+
+    /// An alarm has all its partners probe a suspect at once. One with a slow processor is punctual until then, and has no lateness to tell of.
+    fn time_to_answer_all(&self, slot: Slot) -> Duration {
+        // A probe and its answer, directly and through a forwarder. It is taken to have as many partners as we do.
+        let datagrams = 4 * self.liveness.partners.len() as u32;
+        let limit = self.table[slot].card.map(|card| card.vitals.datagram_limit).filter(|&per_s| per_s > 0);
+        limit.map_or(Duration::ZERO, |per_s| Duration::from_secs(1) * datagrams / u32::from(per_s))
     }
 
     /// How long a ping may wait on our own side.
@@ -162,9 +171,12 @@ impl Links {
         (scheduler.router_level(now) + scheduler.wait(now, Class::Event)).max(self.uplink.delay(now))
     }
 
-    /// The time that either end has lately lost, waiting for a processor.
+    /// The time that either end has lately lost, waiting for a processor, and the forwarder between them.
     pub(crate) fn allowance(&self, now: Time, slot: Slot) -> Duration {
-        let theirs = Duration::from_millis(self.table[slot].card.map_or(0, |card| card.lost_ms).into());
+        let link = &self.table[slot];
+        let forwarder = link.forwarder.and_then(|forwarder| self.table.get(forwarder));
+        let cards = [Some(link), forwarder].into_iter().flatten().filter_map(|link| link.card);
+        let theirs: Duration = cards.map(|card| Duration::from_millis(card.lost_ms.into())).sum();
         (self.liveness.lateness.lost(now) + theirs).min(MAX_PATIENCE)
     }
 

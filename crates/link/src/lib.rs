@@ -23,11 +23,13 @@
 mod api;
 mod bucket;
 mod carrier;
+mod clock_gain;
 mod downlink;
 mod expected;
 mod families;
 mod forwarders;
 mod frame;
+mod go_betweens;
 mod inquiry;
 mod lateness;
 mod link;
@@ -97,6 +99,7 @@ pub struct Links {
     locating: Locating,
     seeking: Bucket,
     expected: Expected,
+    go_betweens: go_betweens::GoBetweens,
     carrier: carrier::Carrier,
     /// It runs at a door, under a borrowed key.
     is_visitor: bool,
@@ -123,6 +126,7 @@ impl Links {
             locating: Locating::default(),
             seeking: Bucket::default(),
             expected: Expected::default(),
+            go_betweens: Default::default(),
             carrier: carrier::Carrier::new(),
             is_visitor: identity.lender().is_some(),
             outputs: VecDeque::new(),
@@ -198,6 +202,8 @@ impl Links {
         if !self.transport.exchanges.is_empty() {
             self.update_exchanges();
         }
+        self.ping_early(now);
+        self.transport.spaces_copies = !self.uplink.is_clear(now) || self.uplink.is_shared() || self.line.is_lossy();
         self.transport.flush(now);
         self.watch_uplink(now);
         self.load(now);
@@ -241,6 +247,11 @@ impl Links {
         self.table.get(peer).is_some_and(|link| !link.is_cold(now))
     }
 
+    /// Whether its clock has lately been seen to run faster than ours.
+    pub fn clock_gains(&self, now: Time, peer: PeerId) -> bool {
+        self.table.get(peer).is_some_and(|link| link.timing.clock.gains(now))
+    }
+
     /// The round trip by the present path: as it has been, or as the queues that either end knows of would make it.
     pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
         let link = self.table.get(peer)?;
@@ -271,9 +282,15 @@ impl Links {
 
     /// The same at whichever end of a link is worse off.
     pub fn starvation_with(&self, now: Time, peer: PeerId) -> Duration {
-        let told =
-            self.table.get(peer).and_then(|link| link.card).map(|card| Duration::from_millis(card.lost_ms.into()));
-        told.filter(|&lost| lost > lateness::STARVED).unwrap_or_default().max(self.starvation(now))
+        self.table.get(peer).map(link::Link::starvation).unwrap_or_default().max(self.starvation(now))
+    }
+
+    /// Whether `peer`, which may be this one, is starved by its own word.
+    pub fn knows_starved(&self, now: Time, peer: PeerId) -> bool {
+        match self.table.get(peer) {
+            Some(link) => !link.starvation().is_zero(),
+            None => peer == self.me && self.is_starved(now),
+        }
     }
 
     /// Whether it is starved, or its dials meet congestion.
@@ -361,6 +378,11 @@ impl Links {
     pub fn lookup_delay(&self, now: Time) -> Duration {
         let wait = self.transport.scheduler.age(now, Class::Lookup).max(self.transport.dialling.delay(now));
         3 * wait.min(transport::HANDSHAKE_TIMEOUT) + self.starvation(now)
+    }
+
+    /// How long the oldest lookup, answer to one or handshake has waited for the uplink.
+    pub fn lookups_waiting(&self, now: Time) -> Duration {
+        self.transport.scheduler.age(now, Class::Lookup)
     }
 
     pub fn usage(&self) -> Usage {

@@ -33,6 +33,8 @@ pub struct Link {
     pub is_admitted: bool,
     /// The session on which it was last heard was opened by a door, with this key.
     pub lent_key: Option<Box<PeerId>>,
+    /// It is reached through a hole that was punched in our symmetric router.
+    pub is_punched: bool,
     pub card: Option<Card>,
     pub card_at: Time,
     /// How much farther or nearer it is than its card says, if that is plain.
@@ -49,6 +51,8 @@ pub struct Link {
     pub used_at: Option<Time>,
     /// When it is our turn to ping, if it is a partner.
     pub turn_at: Time,
+    /// That turn is our own, and not one that we would take over from a silent partner. So it may be taken a little early.
+    pub may_ping_early: bool,
     /// Pings that have had no pong, and when the last one left.
     pub unanswered: u8,
     pub pinged_at: Time,
@@ -71,6 +75,12 @@ pub struct Link {
 }
 
 impl Link {
+    /// The time that it has lately lost, if that is enough to call it starved.
+    pub fn starvation(&self) -> Duration {
+        let lost = self.card.map(|card| Duration::from_millis(card.lost_ms.into()));
+        lost.filter(|&lost| lost > crate::lateness::STARVED).unwrap_or_default()
+    }
+
     pub fn new(now: Time, contact: Contact) -> Self {
         Self {
             contact,
@@ -79,6 +89,7 @@ impl Link {
             is_caller: false,
             is_admitted: false,
             lent_key: None,
+            is_punched: false,
             card: None,
             card_at: now,
             misstated_ms: 0,
@@ -89,6 +100,7 @@ impl Link {
             called_at: None,
             used_at: None,
             turn_at: now,
+            may_ping_early: false,
             unanswered: 0,
             pinged_at: now,
             lossy_until: now,
@@ -176,6 +188,14 @@ impl Link {
 
     pub fn reach(&self) -> Reach {
         self.card.map_or(Reach::Unknown, |card| card.vitals.reach)
+    }
+
+    /// Our card, as it is to see it. Whoever lets in a peer behind a symmetric router takes itself for open, which a hole does not show.
+    pub fn shown(&self, mut own: Card) -> Card {
+        if self.is_punched && own.vitals.reach == Reach::Symmetric {
+            own.vitals.reach = Reach::Cone;
+        }
+        own
     }
 
     pub fn is_hidden(&self) -> bool {

@@ -23,12 +23,20 @@ use crate::{Class, Condition, Health, Links, Output};
 
 /// The mean time from one ping between two partners to the next.
 const QUIET: Duration = Duration::from_secs(3);
+/// The same where nobody else could notice a death, while somebody plays.
+const QUIET_IN_A_PAIR: Duration = Duration::from_secs(1);
 /// A peer with many partners gives each longer, so that it hears from one of them this often.
 const BETWEEN_PINGS: Duration = Duration::from_millis(200);
 /// Two of these still keep a session, and a router's mapping, open.
 const LONGEST_QUIET: Duration = Duration::from_secs(8);
 /// How late the other side's ping may be before we take its turn.
 const TURN_GRACE: Duration = Duration::from_millis(30);
+/// A peer that is awake anyway sends a ping up to this much early, which saves a wake-up.
+const EARLY: Duration = Duration::from_millis(150);
+/// One ping in so many waits for its timer all the same, since late timers are how a peer learns that it is starved.
+const PUNCTUAL_PINGS: u8 = 5;
+/// The timers that are looked through for such a ping.
+const NEXT_TIMERS: usize = 4;
 /// A ping that has had no pong for this long, from a peer that is alive, was lost. That is held against its link for a minute.
 const LOST_AFTER: Duration = Duration::from_millis(1500);
 const LOSSY_FOR: Duration = Duration::from_secs(60);
@@ -146,6 +154,11 @@ impl Links {
         self.tell_watchers(now);
     }
 
+    /// These are about to decide something by our vitals, and cannot wait for the next ping.
+    pub fn tell_vitals(&mut self, now: Time, peers: &[PeerId]) {
+        self.tell(now, |link| peers.contains(&link.id()));
+    }
+
     /// Tells our vitals to those who keep an eye on us.
     pub(crate) fn tell_watchers(&mut self, now: Time) {
         self.tell(now, |link| link.is_partner() || now < link.turn_at);
@@ -153,9 +166,10 @@ impl Links {
 
     pub(crate) fn tell(&mut self, now: Time, is_concerned: impl Fn(&Link) -> bool) {
         self.liveness.edition += 1;
-        let notice = Frame::Notice(self.card(now)).alone(Lane::Prompt);
+        let card = self.card(now);
         for slot in self.table.select(|link| !link.is_cold(now) && is_concerned(link)) {
-            self.transmit(now, slot, self.table[slot].ping_class(), notice.clone());
+            let notice = Frame::Notice(self.table[slot].shown(card)).alone(Lane::Prompt);
+            self.transmit(now, slot, self.table[slot].ping_class(), notice);
         }
     }
 
@@ -197,13 +211,33 @@ impl Links {
         self.rearm(now, slot);
     }
 
+    pub(crate) fn ping_early(&mut self, now: Time) {
+        let by = now + EARLY;
+        if self.table.next_wake() > by || !self.liveness.lateness.lost(now).is_zero() {
+            return;
+        }
+        let is_ready = |&slot: &Slot| {
+            let link = &self.table[slot];
+            link.may_ping_early && link.is_calm() && probe_at(link) <= by
+        };
+        let ready = self.table.due_by(by).take(NEXT_TIMERS).find(is_ready);
+        if let Some(slot) = ready {
+            self.inquire(now, slot, Cause::Routine);
+        }
+    }
+
     pub(crate) fn rearm(&mut self, now: Time, slot: Slot) {
         let link = &self.table[slot];
         let wake = probe_at(link).min(Self::retry_at(link, now)).min(forget_at(link));
         self.table.set_timer(slot, wake.max(now));
     }
 
-    pub(crate) fn card(&mut self, now: Time) -> Card {
+    pub(crate) fn card_for(&mut self, now: Time, slot: Slot) -> Card {
+        let card = self.card(now);
+        self.table[slot].shown(card)
+    }
+
+    fn card(&mut self, now: Time) -> Card {
         self.liveness.lateness.note(now, self.table.next_wake());
         let lost_ms = millis(self.liveness.lateness.lost(now));
         Card {
@@ -220,6 +254,9 @@ impl Links {
         let link = &self.table[slot];
         let is_sound =
             link.is_direct() && link.timing.is_trusted() && !self.is_lossy(now, slot) && self.uplink.is_clear(now);
+        if link.is_partner() && self.liveness.partners.len() == 1 && !self.is_idle() {
+            return QUIET_IN_A_PAIR;
+        }
         let spread = BETWEEN_PINGS * self.liveness.partners.len() as u32;
         if (is_sound || self.is_starved(now)) && link.is_partner() { spread.clamp(QUIET, LONGEST_QUIET) } else { QUIET }
     }
@@ -240,9 +277,10 @@ impl Links {
             self.count_lost_pings(now, slot);
             let link = &mut self.table[slot];
             link.turn_at = now + link.timing.mean().unwrap_or_default() + quiet + TURN_GRACE;
+            link.may_ping_early = false;
             (link.unanswered, link.pinged_at) = (link.unanswered.saturating_add(1), now);
         }
-        let ping = Frame::Ping { card: self.card(now), quiet_ms: millis(quiet), is_off_path };
+        let ping = Frame::Ping { card: self.card_for(now, slot), quiet_ms: millis(quiet), is_off_path };
         self.transmit_by(now, slot, by, self.table[slot].ping_class(), ping.alone(Lane::Probe), false);
     }
 
@@ -253,9 +291,10 @@ impl Links {
         if let Some(quiet_ms) = quiet_ms {
             self.table[slot].turn_at =
                 now + Duration::from_millis(quiet_ms.into()).clamp(QUIET / 16, LONGEST_QUIET * 4 / 3);
+            self.table[slot].may_ping_early = !self.is_lossy(now, slot) && self.rng.u8(..PUNCTUAL_PINGS) > 0;
             self.rearm(now, slot);
         }
-        let pong = Frame::Pong(self.card(now)).alone(Lane::Probe);
+        let pong = Frame::Pong(self.card_for(now, slot)).alone(Lane::Probe);
         self.transmit_by(now, slot, came, self.table[slot].ping_class(), pong, false);
     }
 

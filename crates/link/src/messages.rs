@@ -15,6 +15,8 @@ use crate::{Class, Links, MAX_CALLERS, MAX_MESSAGE, Output, Traced};
 
 /// Somebody whom we keep sending to, and who never has cause to answer, is probed this often.
 const MAX_MONOLOGUE: Duration = Duration::from_secs(10);
+/// Behind a longer round trip a handshake has no time to repeat a flight.
+const ROOMY: Duration = HANDSHAKE_TIMEOUT.checked_div(3).unwrap();
 
 /// How much trouble is taken to get a message there soon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +30,7 @@ pub enum Care {
     /// When the only packet on a session is lost, nothing shows it until a timer fires, and the message takes three round
     /// trips longer. So one that a player waits for, and that nothing else would follow, is followed by a copy.
     Twice,
-    /// The same, if the way is lossy. Otherwise it is only reliable, since its news also goes by another way.
+    /// The same, if the way is lossy. Otherwise it is like [`Once`](Self::Once), since its news also goes by another way.
     TwiceIfLossy,
     /// Its sender repeats it. In a stream, each repeat would wait for the one that was lost.
     Repeated,
@@ -55,8 +57,14 @@ impl Links {
         let is_sure = link.is_calm() && !link.is_silent_for(now, MAX_MONOLOGUE);
         let is_short = len + MAX_WRAPPING <= Packet::MAX_PROBE && body.is_empty() && !class.is_paced();
         let is_spared = is_short
-            && (matches!(care, Care::IfEasy | Care::Repeated)
-                || care == Care::Once && is_sure && !self.is_lossy(now, slot));
+            && match care {
+                Care::IfEasy | Care::Repeated => true,
+                Care::Once => is_sure && !self.is_lossy(now, slot),
+                Care::TwiceIfLossy => {
+                    is_sure && !self.is_lossy(now, slot) && link.is_direct() && !self.uplink.is_shared()
+                }
+                Care::Reliable | Care::Twice => false,
+            };
         let packet = Frame::Message.carrying(if is_spared { Lane::Probe } else { class.lane() }, &head, body);
         // Through a forwarder a loss is twice as likely, and its repeat takes twice as long. Somebody else's upload is worse.
         let is_urgent = care == Care::Twice
@@ -134,8 +142,10 @@ impl Links {
 
     fn arrive(&mut self, now: Time, Arrival { from, path, is_first, is_validated, echo, lent_key, packets }: Arrival) {
         // One session that outlives a full router must not hide that no other can open.
-        let shows_room = is_first || echo.is_some_and(|echo| echo.round_trip < HANDSHAKE_TIMEOUT);
-        if shows_room && self.uplink.hear(now, is_first) {
+        // Nor must a dial that has opened only at our end, since its last flight will come too late.
+        let round_trip =
+            if is_first { self.transport.rtt(from.id).or(Some(Duration::ZERO)) } else { echo.map(|it| it.round_trip) };
+        if round_trip.is_some_and(|round_trip| round_trip < ROOMY) && self.uplink.hear(now, is_first) {
             self.probe_soon(now);
             self.review_uplink(now);
         }
@@ -245,7 +255,7 @@ impl Links {
         if self.probing.wake == Time::NEVER {
             self.probing.wake = now;
         }
-        let notice = Frame::Notice(self.card(now)).alone(Lane::Prompt);
+        let notice = Frame::Notice(self.card_for(now, slot)).alone(Lane::Prompt);
         self.transmit(now, slot, Class::Vote, notice);
         if self.outside.alt.is_some() {
             self.tell_our_addresses(now, slot);

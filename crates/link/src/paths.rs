@@ -68,6 +68,14 @@ impl Links {
         }
     }
 
+    /// The shell has punched a hole to this peer, and sends through it from now on.
+    pub fn note_punched(&mut self, now: Time, contact: &Contact) {
+        if let Some(slot) = self.link_to(now, contact) {
+            self.table[slot].is_punched = true;
+            self.try_contact(now, contact);
+        }
+    }
+
     /// Whether a peer that is saying goodbye still speaks through us. It may have no other way to hand on its votes.
     pub fn forwards_for_a_leaver(&self, now: Time) -> bool {
         let rides = |peer| self.transport.last_forwarded(peer).is_some_and(|at| now - at < RIDE);
@@ -124,6 +132,8 @@ impl Links {
     /// Pings through the peer's rendezvous peer, and through up to `count` other forwarders, which it returns.
     pub(crate) fn probe_indirectly(&mut self, now: Time, slot: Slot, count: usize) -> Vec<PeerId> {
         let target = &self.table[slot];
+        let go_between = if target.is_cold(now) { self.go_betweens.take(now, target.id()) } else { None };
+        let go_between = go_between.filter(|it| self.transport.dial(now, it).is_some()).map(|it| it.id);
         let inquiry = match &target.watch {
             Watch::Asking(inquiry) => Some(inquiry),
             _ => None,
@@ -149,7 +159,7 @@ impl Links {
             }
         }
         lots.sort_unstable();
-        let chosen: Vec<_> = lots.into_iter().take(count).map(|(_, peer)| peer).collect();
+        let chosen: Vec<_> = go_between.into_iter().chain(lots.into_iter().map(|(_, peer)| peer)).take(count).collect();
         let rendezvous_peer = target.contact.via.filter(|via| via.id != target.id() && !chosen.contains(&via.id));
         let rendezvous_peer = rendezvous_peer.filter(|via| self.transport.dial(now, &via.contact()).is_some());
         for forwarder in rendezvous_peer.map(|via| via.id).into_iter().chain(chosen.iter().copied()) {

@@ -145,7 +145,7 @@ impl Links {
         }
     }
 
-    /// While nobody plays at this peer or in its cells, the uplink is measured only once an hour, or for a reason.
+    /// While nobody plays at this peer or in its cells, the uplink is measured only once an hour, for copies, or for a reason.
     pub fn set_idle(&mut self, now: Time, is_idle: bool) {
         let probing = &mut self.probing;
         let was_idle = std::mem::replace(&mut probing.is_idle, is_idle);
@@ -165,10 +165,27 @@ impl Links {
             && self.uplink.known_kbit() > 0
             && self.uplink.is_clear(now)
             && self.transport.meter.prompt_kbit(now) < IDLE_KBIT
+            // Copies keep to the last reading, however wrong that was.
+            && self.backlog(Class::Rescue) + self.backlog(Class::Repair) == 0
     }
 
     pub fn is_uplink_in_doubt(&self, now: Time) -> bool {
         self.uplink.is_in_doubt(now)
+    }
+
+    /// Sends at once what was held back for the router's queue to drain.
+    pub fn stop_draining(&mut self, now: Time) {
+        self.transport.scheduler.drain(now, Duration::ZERO);
+    }
+
+    /// Sends the votes and commits that wait in this very turn, even if that makes a queue in the router. The next may be long in coming.
+    pub fn send_commits_now(&mut self, now: Time) {
+        self.transport.scheduler.send_commits_now(now);
+    }
+
+    /// When the last datagram left that met no queue in the router.
+    pub fn uplink_clear_at(&self) -> Time {
+        self.uplink.clear_at()
     }
 
     /// Whether the first probe since a queue began is still on its way.
@@ -207,7 +224,9 @@ impl Links {
             return self.probing.wake = now + LONGEST_GAP / 4;
         }
         let rank = |link: &Link| (!link.is_partner(), link.is_strained());
-        let fit = self.table.iter().filter(|(_, link)| link.can_help(now));
+        // A starved helper reads both tiny packets in one turn, which calls for ever longer bursts. A starved prober has no time for any.
+        let has_time = |link: &Link| link.starvation().is_zero() && !self.is_starved(now);
+        let fit = self.table.iter().filter(|(_, link)| link.can_help(now) && has_time(link));
         let mut fit: Vec<_> = fit.map(|(_, link)| (rank(link), link.id())).collect();
         self.rng.shuffle(&mut fit);
         fit.sort_by_key(|&(rank, _)| rank);

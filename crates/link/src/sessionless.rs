@@ -3,7 +3,7 @@
 use wire::{Blob, Bytes, Contact, Lane, PeerId, Time};
 
 use crate::frame::Frame;
-use crate::transport::{Asked, Errand, Introduction, News};
+use crate::transport::{Asked, Errand, Failure, Introduction, News};
 use crate::{Care, Class, Links, Output, Traced};
 
 /// What lets a message go without a session. Either kind may arrive twice, and is hidden only until one of the two keys is stolen.
@@ -38,7 +38,14 @@ impl Links {
             self.transport.send_in_an_exchange(
                 now,
                 to,
-                Errand { class, head, answer_len, is_urgent: care == Care::Twice, is_spare: care == Care::IfEasy },
+                Errand {
+                    class,
+                    head,
+                    answer_len,
+                    is_urgent: care == Care::Twice,
+                    is_spare: care == Care::IfEasy,
+                    is_repeated: care == Care::Repeated,
+                },
             );
             self.take_news_of_exchanges(now);
         }
@@ -54,7 +61,7 @@ impl Links {
             self.transport.answer_question(
                 now,
                 asked,
-                Errand { class, head, answer_len: None, is_urgent: false, is_spare: false },
+                Errand { class, head, answer_len: None, is_urgent: false, is_spare: false, is_repeated: false },
             );
         }
     }
@@ -83,7 +90,6 @@ impl Links {
     }
 
     pub(crate) fn take_news_of_exchanges(&mut self, now: Time) {
-        let mut scouted = None;
         for news in std::mem::take(&mut self.transport.exchanges.news) {
             if let News::Message(from, head) | News::Question(from, head, _) = &news {
                 self.transport.trace.note(|| Traced::Delivered { from: from.id, head: head.clone() });
@@ -94,17 +100,32 @@ impl Links {
                 }
                 News::Question(from, head, asked) => self.outputs.push_back(Output::Question { from, head, asked }),
                 News::Proven(contact) => self.outputs.push_back(Output::Met(contact)),
-                News::Undelivered(to, Errand { class, head, .. }) => {
-                    self.send(now, &to, class, head, Blob::default());
-                    // The two tries were the first misses. A lookup can ask somebody else.
-                    if class != Class::Lookup
-                        && scouted.replace(to.id) != Some(to.id)
-                        && let Some(slot) = self.table.find(to.id).filter(|&slot| self.table[slot].is_cold(now))
-                    {
-                        self.probe_indirectly(now, slot, 1);
-                    }
-                }
+                News::Undelivered(to, errands, failure) => self.send_another_way(now, &to, errands, failure),
             }
+        }
+    }
+
+    fn send_another_way(&mut self, now: Time, to: &Contact, errands: Vec<Errand>, failure: Failure) {
+        if failure == Failure::Silent
+            && let Some(go_between) = self.go_betweens.first(now, to.id)
+            && self.transport.exchange_through(now, to, go_between)
+        {
+            for errand in errands {
+                self.transport.send_in_an_exchange(now, to, errand);
+            }
+            return;
+        }
+        // A lookup can ask somebody else.
+        let is_awaited = errands.iter().any(|it| it.class != Class::Lookup);
+        for Errand { class, head, .. } in errands {
+            self.send(now, to, class, head, Blob::default());
+        }
+        // The two tries were the first misses.
+        if is_awaited
+            && failure != Failure::BrokeOff
+            && let Some(slot) = self.table.find(to.id).filter(|&slot| self.table[slot].is_cold(now))
+        {
+            self.probe_indirectly(now, slot, 1);
         }
     }
 }

@@ -117,6 +117,11 @@ impl Table {
         self.next_wake
     }
 
+    /// The links whose timers are due `by` then, soonest first.
+    pub fn due_by(&self, by: Time) -> impl Iterator<Item = Slot> {
+        self.timers.iter().take_while(move |&&(at, _)| at <= by).map(|&(_, slot)| slot)
+    }
+
     /// A link whose timer has fired. The caller must set that timer again, or remove the link.
     pub fn due(&self, now: Time) -> Option<Slot> {
         if self.next_wake > now { None } else { self.timers.first().map(|&(_, slot)| slot) }

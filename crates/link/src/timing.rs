@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use wire::Time;
 
+use crate::clock_gain::ClockGain;
 use crate::transport::{Echo, Stamp};
 
 /// The least delays are those of the last one or two such spans. They stand still while our own uplink has a queue, or a
@@ -38,6 +39,7 @@ pub struct Timing {
     plateau: Option<Plateau>,
     samples: u8,
     is_trusted: bool,
+    pub(crate) clock: ClockGain,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,6 +77,7 @@ impl Timing {
             *self = Self { mean, deviation, floors: [seen; 2], floor_since: now, samples: 1, ..Self::default() };
             return None;
         };
+        self.clock.sample(now, echo);
         let is_undisturbed = clear_since.is_some_and(|since| since <= self.floor_since);
         self.is_trusted |= is_undisturbed && self.is_settled() && now - self.floor_since >= TRUSTED_AFTER;
         if !is_undisturbed {
@@ -117,7 +120,7 @@ impl Timing {
         plateau.samples = plateau.samples.saturating_add(1);
         plateau.level = plateau.level.saturating_add((seen.outward.since(plateau.least.outward) <= band).into());
         if let Some(Plateau { least, samples, level, .. }) = self.plateau.take_if(|it| now - it.since >= PLATEAU_SPAN)
-            && level > (samples / 2).max(SETTLED.into())
+            && level > (samples / 3 * 2).max(SETTLED.into())
         {
             (self.floors, self.floor_since) = ([least; 2], now);
         }

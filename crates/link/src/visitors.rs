@@ -33,6 +33,10 @@ impl Links {
         self.table.get(peer)?.lent_key.as_deref().copied()
     }
 
+    pub fn last_heard_but(&self, peer: PeerId) -> Option<Time> {
+        self.table.iter().filter(|(_, link)| link.id() != peer).filter_map(|(_, link)| link.heard_at).max()
+    }
+
     /// Tells everybody with whom this visitor has a session that its loan has been renewed.
     pub fn show_loan(&mut self, now: Time, loan: Loan) {
         let packet = Frame::Loan(loan).alone(Lane::Prompt);

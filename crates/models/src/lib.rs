@@ -8,9 +8,10 @@
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
 //! - [`restart::lost`]: it has no disk at all, or another member has an old one too.
 //! - [`restart::marked`]: its original catches up from another member, and is not confirmed.
-//! - [`restart::superseded`]: its original, as one of two voters, takes the seat back.
+//! - [`restart::twins`]: the copy and its original reboot, and take the seat from each other.
 //! - [`restart::receipts`]: a watcher counts that group's acknowledgments itself, and shows only what is kept.
 //! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
+//! - [`restart::traceless`]: several disks go back and pass for rebooted, with and without a voter away.
 //! - [`restart::undo`]: the voters before a change elect one of them to undo it.
 //! - [`restart::verdict`]: what one cell shows of a disk stops the lone voters of the others.
 //! - [`ring`]: custodians that are in each other's care never wait for each other.
@@ -51,8 +52,9 @@ impl Checkable for restart::Restarts {}
 impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::marked::CatchingUp {}
 impl Checkable for restart::receipts::Receipts {}
-impl Checkable for restart::superseded::Superseded {}
 impl Checkable for restart::thaw::Thaws {}
+impl Checkable for restart::traceless::Traceless {}
+impl Checkable for restart::twins::Twins {}
 impl Checkable for restart::undo::LateUndo {}
 impl Checkable for restart::verdict::Verdicts {}
 impl Checkable for ring::Ring {}

@@ -3,7 +3,6 @@
 use driftmoor_models::restart::lost::{self, LostDisks};
 use driftmoor_models::restart::marked::{self, CatchingUp};
 use driftmoor_models::restart::receipts::{self, Receipts, SHOWN_IS_KEPT};
-use driftmoor_models::restart::superseded::{self, Superseded};
 use driftmoor_models::restart::undo::{self, LateUndo};
 use driftmoor_models::restart::{
     Appends, Guard, Members, NOTHING_LOST, ONE_COORDINATOR, ONE_HISTORY, ProcessId, Restarts, Step,
@@ -368,18 +367,4 @@ fn counting_receipts_needs_each_of_its_guards() {
     ] {
         refute(guard, Receipts { group, without: Some(guard) }, SHOWN_IS_KEPT);
     }
-}
-
-#[test]
-fn one_of_two_voters_may_take_its_seat_back_from_a_copy_that_has_logged_nothing() {
-    const SCENES: [&[Members]; 4] = [&[TWO, ONE], &[TWO, OTHER], &[ONE, TWO, TWO, ONE], &[OTHER, TWO, TWO, ONE]];
-    for configurations in SCENES {
-        verify(Superseded { group: Restarts { last_epoch: 3, ..small_world(configurations) }, without: None });
-    }
-    let guard = superseded::Guard::NothingNew;
-    refute(
-        guard,
-        Superseded { group: Restarts { last_epoch: 3, ..small_world(SCENES[0]) }, without: Some(guard) },
-        NOTHING_LOST,
-    );
 }

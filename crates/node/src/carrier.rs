@@ -34,7 +34,7 @@ pub const QUEUE: usize = 256;
 /// The library clears this much before every read.
 pub const READ_BUFFER: usize = 8 << 10;
 
-/// The event loop's ends of all such WebSockets.
+/// The event loop's ends of all such WebSockets, and of the sockets of punched holes.
 pub struct Carriers {
     queues: Map<SocketAddr, mpsc::Sender<Vec<u8>>>,
     /// Our own, to a door.
@@ -51,6 +51,10 @@ impl Carriers {
     pub fn open(&mut self, addr: SocketAddr, queue: mpsc::Sender<Vec<u8>>) {
         self.queues.retain(|_, queue| !queue.is_closed());
         self.queues.insert(addr, queue);
+    }
+
+    pub fn carries(&self, to: SocketAddr) -> bool {
+        self.queues.get(&to).is_some_and(|queue| !queue.is_closed())
     }
 
     pub fn send(&self, to: SocketAddr, datagram: Vec<u8>) {

@@ -69,6 +69,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     let log = options.log_format.unwrap_or_default();
     log.install();
     os::prepare_to_host()?;
+    os::use_huge_pages();
     if matches!(start, Start::Run) && !dir.join(store::PROFILE_FILE).exists() {
         bail!(no_world(dir));
     }
@@ -205,6 +206,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         None => None,
     };
     peer.keep_chunks(&contents.kept);
+    if let Some(old) = contents.ancestor {
+        peer.inherit_chunks(old);
+    }
     peer.expect_copies();
     peer.ask_for_successors();
     if only_visits {
@@ -242,8 +246,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     let offer = crate::backup::offer::start(app.game, folder.path().to_owned(), mail.clone())?;
     let restoring =
         crate::backup::restoring::start(app.game, folder.path().to_owned(), options.restore_from, mail.clone())?;
+    crate::backup::archive::forget_failure(folder.path());
     if let Some(to) = options.backup_to.filter(|_| !is_visit) {
-        let schedule = Schedule::new(app.game, folder.path(), address.clone(), to);
+        let schedule = Schedule::new(app.game, folder.path(), &world, address.clone(), &to);
         schedule.with(options.backup_every.map(Into::into), options.backup_keep).start(mail.clone())?;
     }
     tokio::spawn(follow_the_network(udp.addr, addr, advertised.is_some(), invited_by, mail.clone()));

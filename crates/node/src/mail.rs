@@ -33,17 +33,27 @@ pub enum Mail {
     Until(Condition, oneshot::Sender<()>),
     Doorstep(oneshot::Sender<Doorstep>),
     Carried(Carried),
+    /// A datagram that is to leave by the peer's own socket.
+    Transmit(SocketAddr, Vec<u8>),
 }
 
 /// What a door needs to know of its own peer.
 pub struct Doorstep {
     pub contact: wire::Contact,
     pub doors: Vec<wire::Door>,
+    /// Why it takes no visitors.
+    pub closed: Option<&'static str>,
 }
 
-/// News of the WebSockets that carry datagrams, each of which has an address.
+impl Doorstep {
+    pub fn doors_for_visitors(&self) -> impl Iterator<Item = &wire::DoorUrl> {
+        self.doors.iter().filter(|door| door.is_trusted).map(|door| &door.url)
+    }
+}
+
+/// News of what carries the datagrams of one address in place of the peer's own socket: a WebSocket, or a punched hole.
 pub enum Carried {
-    /// A peer has called our door.
+    /// A peer has called our door, or has hit a hole.
     Opened(SocketAddr, mpsc::Sender<Vec<u8>>),
     Datagram(SocketAddr, wire::Bytes),
     /// Our own, to a door.

@@ -1,4 +1,4 @@
-//! Reading public routing data into a table of providers, for `driftmoor new --providers`. See `docs/PLACEMENT.md`.
+//! Reading public routing data into a table of providers, for `driftmoor new --providers`. See `docs/ARCHITECTURE.md`.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;

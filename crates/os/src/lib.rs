@@ -12,6 +12,7 @@
 //!
 //! Each function here states what its caller may rely on, and the system's own module says how that is met.
 
+mod huge_pages;
 mod shared_poll;
 #[cfg(unix)]
 mod unix;
@@ -25,6 +26,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+pub use huge_pages::use_huge_pages;
 pub use shared_poll::SharedPoll;
 #[cfg(unix)]
 use unix as system;

@@ -34,7 +34,10 @@ pub(crate) enum Goal {
     PeersAtHand,
     /// The peer whose key it is.
     Peer,
-    Cell(CellId),
+    Cell {
+        cell: CellId,
+        takes_directions: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -168,8 +171,8 @@ impl Lookup {
         };
         let is_converging = self.candidates.iter().take(WIDTH).any(|candidate| candidate.progress.has_answered());
         match self.goal {
-            Goal::Cell(_) if self.has_found_a_host() => WIDTH_ONCE_FOUND,
-            Goal::Cell(_) if is_converging || self.candidates.get(WIDTH).is_some_and(is_near) => WIDTH_AMONG_HOSTS,
+            Goal::Cell { .. } if self.has_found_a_host() => WIDTH_ONCE_FOUND,
+            Goal::Cell { .. } if is_converging || self.candidates.get(WIDTH).is_some_and(is_near) => WIDTH_AMONG_HOSTS,
             // All the closest must be asked in the end, so once they are known there is no reason to wait.
             Goal::Join | Goal::Peers | Goal::PeersAtHand if is_converging || is_near(best) => CLOSEST,
             _ => WIDTH,
@@ -180,7 +183,7 @@ impl Lookup {
     pub fn has_converged(&self, is_among_many: bool) -> bool {
         // Any peer can stand in for a slow one, unless the slow one may be the only host in reach.
         let waits_for_slow = match self.goal {
-            Goal::Cell(_) => true,
+            Goal::Cell { .. } => true,
             Goal::PeersAtHand => self.answers() < self.count(|progress| progress == Progress::Slow).min(CLOSEST),
             _ => self.answers() < self.wanted(),
         };

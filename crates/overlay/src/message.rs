@@ -15,8 +15,8 @@ pub struct Nonce(pub(crate) u32);
 /// Any message may be lost, repeated or late.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message<V> {
-    /// Whom do you know near `key`, and do you host `cell`?
-    Query { nonce: Nonce, key: Key, cell: Option<CellId> },
+    /// Whom do you know near `key`, and do you host `cell`? One who `takes_directions` needs neither, if you know the way there.
+    Query { nonce: Nonce, key: Key, cell: Option<CellId>, takes_directions: bool },
     /// The closest first.
     Answer { nonce: Nonce, contacts: Vec<Contact>, value: Option<V> },
     /// Who else has been here? The answer is a sample of the address book, in no order.
@@ -26,7 +26,7 @@ pub enum Message<V> {
 impl<V> Message<V> {
     /// A query that belongs to no lookup.
     pub fn query(key: Key, cell: CellId) -> Self {
-        Self::Query { nonce: Nonce(0), key, cell: Some(cell) }
+        Self::Query { nonce: Nonce(0), key, cell: Some(cell), takes_directions: false }
     }
 
     /// The cell that a query asks about.

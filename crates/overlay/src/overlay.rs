@@ -36,7 +36,12 @@ pub enum Output<V> {
 /// A newcomer's lookup of its own key, if that has been put off.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum FirstJoin {
-    PutOff,
+    /// If the world turns out to be large, or an answer names `enough` peers.
+    PutOff {
+        enough: usize,
+    },
+    /// An answer did, in a world that is not large.
+    Held,
     Resumed,
     Over,
 }
@@ -112,7 +117,7 @@ impl<V: Serialize> Overlay<V> {
         hosted: impl FnOnce(CellId) -> Option<V>,
     ) {
         match message {
-            Message::Query { nonce, key, cell } if self.outputs.len() < MAX_OUTPUTS => {
+            Message::Query { nonce, key, cell, .. } if self.outputs.len() < MAX_OUTPUTS => {
                 let closest = self.table.closest(key, MAX_CONTACTS + 1).map(|(_, contact)| contact);
                 let contacts = closest.filter(|contact| contact.id != from.id).take(MAX_CONTACTS).collect();
                 let message = Message::answer(nonce, contacts, cell.and_then(hosted));
@@ -127,6 +132,10 @@ impl<V: Serialize> Overlay<V> {
                 let Some(query) = self.queries.answered(now, from.id, nonce) else { return };
                 let is_news = trusted && self.table.get(from.id).is_none();
                 trusted.then(|| self.heard(now, from));
+                if matches!(self.first_join, FirstJoin::PutOff { enough } if (enough..CLOSEST).contains(&contacts.len()))
+                {
+                    self.first_join = FirstJoin::Held;
+                }
                 match query.purpose {
                     Purpose::Lookup(lookup) => {
                         (!trusted).then(|| self.note_outsiders_word(lookup, from, &contacts));
@@ -220,7 +229,12 @@ impl<V: Serialize> Overlay<V> {
     /// Looks for the hosts of `cell`, and reports each as it is met. The first may be out of date, so the lookup goes
     /// on, gently, until it converges or is [`finish`](Self::finish)ed.
     pub fn find_cell(&mut self, now: Time, key: Key, cell: CellId) -> LookupId {
-        self.start(now, key, Goal::Cell(cell))
+        self.start(now, key, Goal::Cell { cell, takes_directions: false })
+    }
+
+    /// The same, but those who are asked may answer with the way to the cell alone, whether they host it or not.
+    pub fn find_way(&mut self, now: Time, key: Key, cell: CellId) -> LookupId {
+        self.start(now, key, Goal::Cell { cell, takes_directions: true })
     }
 
     /// The next lookup asks all the absent, even those who have only just been silent.
@@ -345,11 +359,21 @@ impl<V: Serialize> Overlay<V> {
     /// Joining a large world takes some seventy handshakes, which would hold up a newcomer's other lookups. So it stops as
     /// soon as the world turns out to be large, until it is [resumed](Self::resume_join).
     pub fn put_off_join(&mut self) {
-        self.first_join = FirstJoin::PutOff;
+        self.put_off_join_among(CLOSEST);
+    }
+
+    /// The same, but in a smaller world too, if it has `enough` peers.
+    pub fn put_off_join_among(&mut self, enough: usize) {
+        self.first_join = FirstJoin::PutOff { enough };
+    }
+
+    /// Whether the join waits in such a smaller world.
+    pub fn is_join_held(&self) -> bool {
+        self.first_join == FirstJoin::Held
     }
 
     pub fn resume_join(&mut self, now: Time) {
-        if self.first_join == FirstJoin::PutOff {
+        if matches!(self.first_join, FirstJoin::PutOff { .. } | FirstJoin::Held) {
             self.first_join = FirstJoin::Resumed;
             self.lookups.iter().position(|it| it.goal == Goal::Join).inspect(|&place| self.advance(now, place));
         }
@@ -357,11 +381,13 @@ impl<V: Serialize> Overlay<V> {
 
     /// Whether it has heard of many peers, and has yet to meet them.
     pub fn is_new_among_many(&self) -> bool {
-        self.first_join != FirstJoin::Over && self.lookups.iter().any(|it| it.goal == Goal::Join && !it.is_starved())
+        self.is_join_held()
+            || self.first_join != FirstJoin::Over
+                && self.lookups.iter().any(|it| it.goal == Goal::Join && !it.is_starved())
     }
 
     pub(crate) fn is_holding_back(&self) -> bool {
-        self.first_join == FirstJoin::PutOff && self.is_new_among_many()
+        matches!(self.first_join, FirstJoin::PutOff { .. } | FirstJoin::Held) && self.is_new_among_many()
     }
 
     fn start(&mut self, now: Time, key: Key, goal: Goal) -> LookupId {
@@ -393,7 +419,7 @@ impl<V: Serialize> Overlay<V> {
     fn take_answer(&mut self, now: Time, id: LookupId, from: Contact, contacts: &[Contact], value: Option<V>) {
         let Some(place) = self.lookups.iter().position(|lookup| lookup.id == id) else { return };
         let lookup = &mut self.lookups[place];
-        let value = value.filter(|_| matches!(lookup.goal, Goal::Cell(_)));
+        let value = value.filter(|_| matches!(lookup.goal, Goal::Cell { .. }));
         self.finds_no_host &= value.is_none();
         let answered = if value.is_some() { Progress::Hosts } else { Progress::Answered };
         // One that is not admitted may still lead on, but takes no place among the closest.
@@ -442,7 +468,7 @@ impl<V: Serialize> Overlay<V> {
             let hopes = self.table.absent().iter().chain(strangers).filter(|&it| goal == Goal::Join || !is_silent(it));
             lookup.consider(hopes.map(|&it| (Key::of_peer(it.id).distance(key), it)));
         }
-        let cell = if let Goal::Cell(cell) = goal { Some(cell) } else { None };
+        let cell = if let Goal::Cell { cell, .. } = goal { Some(cell) } else { None };
         for to in lookup.pick(self.table.radius()) {
             self.ask(now, to, key, cell, Purpose::Lookup(id));
         }
@@ -462,7 +488,9 @@ impl<V: Serialize> Overlay<V> {
 
     pub(crate) fn ask(&mut self, now: Time, to: Contact, key: Key, cell: Option<CellId>, purpose: Purpose) {
         let (nonce, due) = (Nonce(self.rng.u32(..)), now + self.queries.patience());
-        let query = Query { nonce, to, key, cell, purpose, stage: Stage::Fresh, sent: now, due };
+        let lookup = self.lookups.iter().find(|it| purpose == Purpose::Lookup(it.id));
+        let takes_directions = lookup.is_some_and(|it| matches!(it.goal, Goal::Cell { takes_directions: true, .. }));
+        let query = Query { nonce, to, key, cell, takes_directions, purpose, stage: Stage::Fresh, sent: now, due };
         self.outputs.push_back(Output::Send { to, message: query.message() });
         self.queries.add(query);
     }

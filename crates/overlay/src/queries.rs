@@ -44,6 +44,7 @@ pub(crate) struct Query {
     pub to: Contact,
     pub key: Key,
     pub cell: Option<CellId>,
+    pub takes_directions: bool,
     pub purpose: Purpose,
     pub stage: Stage,
     pub sent: Time,
@@ -52,9 +53,10 @@ pub(crate) struct Query {
 
 impl Query {
     pub fn message<V>(&self) -> Message<V> {
+        let Self { nonce, key, cell, takes_directions, .. } = *self;
         match self.purpose {
-            Purpose::Addresses => Message::Addresses { nonce: self.nonce },
-            _ => Message::Query { nonce: self.nonce, key: self.key, cell: self.cell },
+            Purpose::Addresses => Message::Addresses { nonce },
+            _ => Message::Query { nonce, key, cell, takes_directions },
         }
     }
 }

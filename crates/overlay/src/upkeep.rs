@@ -44,6 +44,8 @@ pub(crate) struct Upkeep {
     next_round: Time,
     /// Absent contacts that came back. It is halved in each round.
     returns: u32,
+    /// Those of this round. One that is saying goodbye answers and is lost again at once, and must not earn retries every time.
+    returned: Vec<PeerId>,
     pub bookmark: Bookmark,
 }
 
@@ -51,7 +53,13 @@ impl Upkeep {
     pub fn new(now: Time, rng: &mut Rng) -> Self {
         // Peers that start together must not stay in step.
         let next_round = now + ROUND * rng.u32(1..=1000) / 1000;
-        Self { standing: Standing::Joining, next_round, returns: 0, bookmark: Bookmark::default() }
+        Self {
+            standing: Standing::Joining,
+            next_round,
+            returns: 0,
+            returned: Vec::new(),
+            bookmark: Bookmark::default(),
+        }
     }
 
     pub fn next_due(&self) -> Time {
@@ -74,6 +82,7 @@ impl<V: Serialize> Overlay<V> {
             self.join(now);
         }
         self.upkeep.returns /= 2;
+        self.upkeep.returned = Vec::new();
         self.check(now, 1);
         // A peer that knows nobody has nothing else to spend its packets on.
         self.retry(now, if self.is_empty() { MAX_IN_FLIGHT / 2 } else { 1 });
@@ -93,7 +102,8 @@ impl<V: Serialize> Overlay<V> {
 
     /// A peer has spoken.
     pub(crate) fn welcome(&mut self, now: Time, peer: PeerId) {
-        if self.table.take_absent(peer) {
+        if self.table.take_absent(peer) && !self.upkeep.returned.contains(&peer) {
+            self.upkeep.returned.push(peer);
             self.upkeep.returns = self.upkeep.returns.saturating_add(1);
             self.retry(now, RETRIES_EARNED);
         }

@@ -272,3 +272,19 @@ fn just_three_peers_take_themselves_for_the_three_closest_to_a_key_in_a_world_of
         }
     }
 }
+
+/// Bug 881.
+#[test]
+fn peers_who_answer_and_are_lost_again_are_not_asked_without_end() {
+    let mut peer = knowing((1..6).map(contact));
+    (1..6).for_each(|leaver| peer.lost(contact(leaver).id));
+    peer.heard(Time(1), contact(1));
+    let mut asked = 0;
+    while let Some(Output::Send { to, message }) = peer.poll() {
+        peer.receive(Time(1), to, answer(&message, Vec::new(), None), |_| None);
+        peer.lost(to.id);
+        asked += 1;
+        assert!(asked < 50);
+    }
+    assert!(asked >= 2, "a return earns retries");
+}

@@ -85,6 +85,9 @@ pub struct Collector {
     frozen: BTreeSet<CellId>,
     /// The latest number that a cell has been seen to have.
     latest: Cut,
+    /// The root's present number will do for the first round, unless its image is older than this.
+    shared_within: Option<Duration>,
+    max_breadth: usize,
     rounds: u32,
     round: Round,
     breadth: usize,
@@ -130,6 +133,8 @@ impl Collector {
             at_hand,
             frozen,
             latest,
+            shared_within: None,
+            max_breadth: *BREADTH.end(),
             rounds,
             round,
             breadth,
@@ -138,6 +143,12 @@ impl Collector {
             answers,
             fetched,
         }
+    }
+
+    /// For one that nobody waits for. It asks few cells at once, and takes the world's last cut if that is at most so `old`.
+    /// So any number of them cost the cells one image in that time, and push out none that a backup still needs.
+    pub fn in_the_background(self, old: Duration) -> Self {
+        Self { shared_within: Some(old), max_breadth: *BREADTH.start(), ..self }
     }
 
     /// These cells are known to be frozen.
@@ -217,7 +228,9 @@ impl Collector {
                 self.round.asks.push(Collect::Cut(ROOT, Cut::default()));
             }
         } else if self.round.cut.is_none() {
-            let cut = Cut(self.latest.0.saturating_add(self.rng.u64(1..=MAX_STEP)));
+            self.shared_within.take_if(|_| self.rounds > 1 || self.latest == Cut::default());
+            let step = if self.shared_within.is_some() { 0 } else { self.rng.u64(1..=MAX_STEP) };
+            let cut = Cut(self.latest.0.saturating_add(step));
             (self.round.cut, self.round.collection.cut) = (Some(cut), cut);
             self.visit(ROOT);
         } else {
@@ -293,12 +306,12 @@ impl Collector {
         elapsed: Duration,
     ) -> Result<(), S::Error> {
         let breadth = if answer.is_some() { self.breadth + 1 } else { self.breadth / 2 };
-        self.breadth = breadth.clamp(*BREADTH.start(), *BREADTH.end());
+        self.breadth = breadth.clamp(*BREADTH.start(), self.max_breadth);
         match (answer, self.round.cut) {
             (Some(CutAnswer::Number(number)), None) => self.latest = self.latest.max(number),
             (_, None) => self.pass_over([ROOT]),
             (None, Some(_)) => self.round.asks.push(Collect::Hosts(cell)),
-            (Some(CutAnswer::Image(shown)), Some(cut)) if is_fresh(&shown, cut, elapsed) => {
+            (Some(CutAnswer::Image(shown)), Some(cut)) if self.is_fresh(&shown, cut, elapsed) => {
                 // Ahead of all chunks, so that few images are open at once.
                 for &name in shown.image.pieces.iter().filter(|&&it| shelf.piece(it).is_none()) {
                     self.round.reads.push_front((cell, name));
@@ -310,6 +323,14 @@ impl Collector {
             (Some(CutAnswer::Number(number)), Some(_)) => self.on_lost_image(cell, number),
         }
         Ok(())
+    }
+
+    /// Whether the image was taken after the backup began. One that a later number has brought is, unless that number reached
+    /// its cell before the root: the root was frozen, or somebody has made it up.
+    fn is_fresh(&self, ShownImage { image, now, .. }: &ShownImage, cut: Cut, elapsed: Duration) -> bool {
+        let age_ms = u128::from(now.0.saturating_sub(image.tick.0)) * 1000 / u128::from(Tick::PER_SECOND);
+        image.upto == cut && self.shared_within.is_none()
+            || age_ms <= (elapsed + CLOCK_SLACK + self.shared_within.unwrap_or_default()).as_millis()
     }
 
     /// The cell has this number, and no image that will do.
@@ -421,11 +442,4 @@ impl Collector {
             copies.push(log);
         }
     }
-}
-
-/// Whether the image was taken after the backup began. One that a later number has brought is, unless that number reached
-/// its cell before the root: the root was frozen, or somebody has made it up.
-fn is_fresh(ShownImage { image, now, .. }: &ShownImage, cut: Cut, elapsed: Duration) -> bool {
-    let age_ms = u128::from(now.0.saturating_sub(image.tick.0)) * 1000 / u128::from(Tick::PER_SECOND);
-    image.upto == cut || age_ms <= (elapsed + CLOCK_SLACK).as_millis()
 }

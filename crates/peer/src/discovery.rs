@@ -83,6 +83,11 @@ impl SearchSchedule {
         (self.due, self.gap) = (now + (self.gap - jitter), Self::LONGEST_GAP.min(self.gap * 3 / 2));
     }
 
+    /// A search has ended, and an answer to it is expected.
+    pub fn hurry(&mut self, now: Time) {
+        self.due = self.due.min(now + Self::FIRST_GAP);
+    }
+
     /// A search has ended that had to write the record again, since another peer had written over it. Of all who write together
     /// only one is kept, so they part as on a shared wire.
     pub fn collide(&mut self, now: Time, random: u8) {
@@ -97,6 +102,7 @@ pub(crate) struct DhtUse {
     pub answers: Option<bool>,
     pub refuses: bool,
     pub sent: u64,
+    pub routers: protocol::SymmetricRouters,
 }
 
 /// Tries a contact that the shell has found.

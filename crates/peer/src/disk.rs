@@ -60,6 +60,8 @@ pub(crate) enum Record {
     /// The cells that have yet to be born from the backup that this peer keeps.
     Dormant,
     Doors,
+    /// The cell that the player last set out for. It is written sooner than [`Self::Whereabouts`], and the crossing may have failed.
+    Bearing,
 }
 
 impl Record {
@@ -152,6 +154,8 @@ pub(crate) struct Disk {
     /// The last that was durable before another was begun, and so has no frame in common with that.
     last_followed: u64,
     edits: Vec<Edit>,
+    /// When those must be handed to the shell.
+    due: Time,
     /// Edits that are not worth an fsync of their own.
     casual: Vec<Edit>,
     unfinished: VecDeque<Write>,
@@ -182,6 +186,7 @@ impl Disk {
             last_filled: 0,
             last_followed: 0,
             edits,
+            due: Time::NEVER,
             casual,
             unfinished: VecDeque::new(),
             durable_before: Time(0),
@@ -202,7 +207,24 @@ impl Disk {
     }
 
     pub fn edit(&mut self, edit: Edit) {
+        self.edit_by(Time(0), edit);
+    }
+
+    /// Until `due`, the edit waits for another whose sync it can share. The order of edits is kept.
+    pub fn edit_by(&mut self, due: Time, edit: Edit) {
         self.edits.push(edit);
+        self.due = self.due.min(due);
+    }
+
+    /// Ends that wait.
+    pub fn write_now(&mut self) {
+        if !self.edits.is_empty() {
+            self.due = Time(0);
+        }
+    }
+
+    pub fn wake(&self) -> Time {
+        self.due
     }
 
     pub fn put_casually(&mut self, record: Record, value: Bytes) {
@@ -212,7 +234,10 @@ impl Disk {
 
     /// Sees to it that casual edits are written even if nothing else is.
     pub fn hurry(&mut self) {
-        self.edits.append(&mut self.casual);
+        if !self.casual.is_empty() {
+            self.edits.append(&mut self.casual);
+            self.write_now();
+        }
     }
 
     /// The last batch that has any of the edits so far.
@@ -222,6 +247,9 @@ impl Disk {
 
     /// Waits for all edits so far.
     pub fn wait(&mut self, waiter: Waiter) {
+        if !matches!(waiter, Waiter::Replica(_)) {
+            self.write_now();
+        }
         let batch = self.latest();
         let is_followed = self.edits.is_empty() && self.last_followed >= self.last_filled;
         let needs_another = matches!(waiter, Waiter::Reply(..)) && !is_followed;
@@ -238,13 +266,15 @@ impl Disk {
         if self.edits.is_empty() {
             self.edit(Edit::Put(Record::Stamp.key(), encode(&self.stamp)));
         }
+        self.write_now();
     }
 
     pub fn take_batch(&mut self, now: Time) -> Option<Batch> {
-        if self.edits.is_empty() {
+        if now < self.due {
             return None;
         }
         self.hurry();
+        self.due = Time::NEVER;
         if !matches!(self.edits[..], [Edit::Put(key, _)] if key == Record::Stamp.key()) {
             self.last_filled = self.next;
         }
@@ -369,4 +399,21 @@ fn a_reply_rests_on_no_write_that_could_pass_for_a_torn_one() {
     disk.edit(Edit::Put(Record::Expulsions.key(), Bytes::new()));
     assert_eq!(writes_before_a_reply(&mut disk), 2);
     assert_eq!(writes_before_a_reply(&mut disk), 0);
+}
+
+#[test]
+fn an_edit_that_can_wait_goes_ahead_of_the_next_in_its_batch_or_alone_when_it_is_due() {
+    let mut disk = Disk::new(Stamp::first(&mut Rng::with_seed(0)), None);
+    let (put, due) = (|record: Record| Edit::Put(record.key(), Bytes::new()), Time(200));
+    disk.edit_by(due, put(Record::Habit));
+    assert!(disk.take_batch(Time(199)).is_none() && !disk.is_idle() && disk.wake() == due);
+    disk.edit(put(Record::Order));
+    assert_eq!(disk.take_batch(Time(199)).unwrap().edits[..2], [put(Record::Habit), put(Record::Order)]);
+    assert_eq!(disk.wake(), Time::NEVER);
+
+    disk.edit_by(due, put(Record::Habit));
+    assert!(disk.take_batch(due).is_some());
+    disk.edit_by(Time(400), put(Record::Habit));
+    disk.wait(Waiter::Player);
+    assert!(disk.take_batch(due).is_some());
 }

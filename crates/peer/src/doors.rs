@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use wire::{Contact, Door, DoorUrl, Lineage, PeerId, Screening, Set, decode, encode};
+use wire::{Contact, Door, DoorUrl, Lineage, Map, PeerId, Screening, Set, Time, decode, encode};
 
 use crate::disk::Record;
 use crate::env::Env;
@@ -28,6 +28,8 @@ const IN_AN_INVITE: usize = 3;
 const MAX_TOLD: usize = 4096;
 /// A door that was last heard this many seconds before the latest was is taken to be closed, if there are others.
 const STALE: u32 = 600;
+/// A door that has gone to a successor is not called for this long. It may come back.
+const GONE_FOR: std::time::Duration = std::time::Duration::from_secs(600);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Known {
@@ -35,6 +37,14 @@ struct Known {
     /// When it last spoke for itself, in seconds since 1970. Zero for hearsay, and for one that has restarted since.
     heard: u32,
     round_trip_ms: Option<u16>,
+}
+
+impl Known {
+    /// A door of another home has an address that leads elsewhere from here.
+    fn is_in_reach(&self, net: &Net) -> bool {
+        let ip = self.door.peer.contact().addr.ip();
+        !self.door.url.is_local() || wire::is_local(ip) || ip == net.me.addr.ip()
+    }
 }
 
 /// As if each had been heard at the start of the next run.
@@ -53,6 +63,8 @@ pub(crate) struct Doors {
     /// The best first.
     known: Vec<Known>,
     told: Set<PeerId>,
+    /// Those that have spoken from a successor, and when.
+    gone: Map<PeerId, Time>,
 }
 
 impl Doors {
@@ -76,14 +88,15 @@ impl Doors {
     /// Our own first, then the nearest.
     pub fn all(&self, net: &Net) -> impl Iterator<Item = Door> {
         let own = self.own.clone().map(|url| Door { peer: net.me.into(), url, is_trusted: true });
-        let others = self.known.iter().filter(|it| !net.lineages.is_expelled(it.door.peer.id));
+        let others = self.known.iter().filter(|it| !net.lineages.is_expelled(it.door.peer.id) && it.is_in_reach(net));
         own.into_iter().chain(others.map(|it| it.door.clone()))
     }
 
     pub fn for_an_invite(&self, net: &Net) -> Vec<Door> {
         let mut doors = Vec::from_iter(self.all(net));
-        // A link needs one that is trusted.
-        if let Some(at) = doors.iter().position(|door| door.is_trusted) {
+        // A link needs one that is trusted, and best one that friends elsewhere can reach.
+        if let Some(at) = (0..doors.len()).filter(|&at| doors[at].is_trusted).min_by_key(|&at| doors[at].url.is_local())
+        {
             doors[..=at].rotate_right(1);
         }
         doors.truncate(IN_AN_INVITE);
@@ -167,7 +180,18 @@ impl Doors {
 
     fn tell_the_links(&self, net: &mut Net) {
         if self.own.is_none() && net.identity.lender().is_none() {
-            net.links.set_doors(self.known.iter().map(|it| it.door.peer.contact()));
+            let is_of_use = |it: &&Known| it.is_in_reach(net) && !self.gone.contains_key(&it.door.peer.id);
+            let of_use = Vec::from_iter(self.known.iter().filter(is_of_use));
+            net.links.set_doors(of_use.into_iter().map(|it| it.door.peer.contact()));
+        }
+    }
+
+    /// A peer of a successor keeps silent to an address that has heard its news, so that nobody counts on its vote. Each
+    /// WebSocket has a new address, so a door cannot do that, and we must not call it.
+    pub fn on_gone_to_a_successor(&mut self, net: &mut Net, peer: PeerId) {
+        if self.url_of(peer).is_some() {
+            self.gone.insert(peer, net.now);
+            self.tell_the_links(net);
         }
     }
 
@@ -185,8 +209,11 @@ impl Doors {
         }
     }
 
-    /// A message may be lost with its connection, so everybody is told again now and then.
-    pub fn forget_who_was_told(&mut self) {
+    /// Now and then. A message may be lost with its connection, so everybody is told again, and a door may come back.
+    pub fn forget_the_past(&mut self, net: &mut Net) {
         self.told.clear();
+        if self.gone.extract_if(|_, since| net.now - *since >= GONE_FOR).count() > 0 {
+            self.tell_the_links(net);
+        }
     }
 }

@@ -5,7 +5,7 @@ use group::records::Stored;
 use group::{Configuration, LogSnapshot};
 use wire::{Bytes, CellId, Contact, Hash, MemberId, PlayerId, Rng, Tick, World, encode};
 
-pub use crate::cell::tree::{home_of, parent};
+pub use crate::cell::tree::{ROOT, home_of, parent};
 use crate::cell::{Instance, Login, MAX_TRACKED, NOWHERE, SessionRecord, State, Whereabouts, tree};
 use crate::disk::{Record, Stamp};
 pub use crate::sizes::{GROUP_SIZE, LARGE_CROWD, NEIGHBOURHOOD, SHED_FLOOR};

@@ -146,7 +146,10 @@ pub enum Input {
         /// It holds a record that says where this peer is.
         stored: bool,
         sent: u64,
+        routers: protocol::SymmetricRouters,
     },
+    /// The shell has punched a hole to that peer, through this peer's symmetric router.
+    Punched(Contact),
     /// Say goodbye. [`Effect::Exit`] follows within two seconds, or within twenty if other peers are leaving too.
     Leave,
 }
@@ -175,6 +178,10 @@ pub enum Effect {
     Restore(CellId),
     Reply(ClientId, protocol::Reply),
     Note(Note),
+    /// Keep the processor as busy as so many datagrams would. The peer finds out by that whether it could carry a crowd.
+    Exercise {
+        datagrams: u32,
+    },
     Exit,
 }
 

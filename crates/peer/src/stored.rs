@@ -228,6 +228,19 @@ pub fn leads(
     Some((committed, lead))
 }
 
+/// Whether the cell on this shelf has taken an arrival by a number that the `source`'s, on that shelf, has never given out.
+pub fn has_forged_arrival(
+    rules: &'static dyn Game,
+    world: &World,
+    shelf: &[(Key, Bytes)],
+    source: &[(Key, Bytes)],
+) -> bool {
+    let Some(((_, state), (_, source))) = replay(rules, world, shelf).zip(replay(rules, world, source)) else {
+        return false;
+    };
+    state.border.last_taken().any(|(from, last)| from == source.id() && last.number > source.border.last_sent())
+}
+
 /// The cells that this one is thawing and how many promises it holds for each, as far as a replica knows its log to be committed.
 pub fn wards(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<Vec<(CellId, usize)>> {
     let begun = replay(rules, world, shelf)?.1.custody.thaws.into_iter().filter(|(_, thaw)| thaw.is_begun);

@@ -171,7 +171,7 @@ impl Reply {
             Self::Waiting { why } => Reply::Waiting { why },
             Self::Read { tag, data } => Reply::Read { tag, data },
             Self::Status { tag, status } => Reply::Status { tag, status },
-            Self::Invite { tag, invite } => Reply::Invite { tag, invite },
+            Self::Invite { tag, invite, link } => Reply::Invite { tag, invite, link },
             Self::Invitations { tag, invites, is_complete, is_unconfirmed } => {
                 Reply::Invitations { tag, invites, is_complete, is_unconfirmed }
             }

@@ -29,8 +29,8 @@ pub use outcome::{Outcome, Refusal};
 pub use overview::{CellList, Overview, PlayerCount, RefusalCount, ReleaseCount, Timings};
 use serde::{Deserialize, Serialize};
 pub use status::{
-    Alarm, Cause, Dominated, Friend, FriendsRelease, Hosted, Limit, NO_ROLLBACK, Restored, Role, Status, Thaw, Trouble,
-    Uplink, Waiting,
+    Alarm, Cause, Dominated, Friend, FriendsRelease, Hosted, Limit, NO_ROLLBACK, Restored, Role, Status,
+    SymmetricRouters, Thaw, Trouble, Uplink, Waiting,
 };
 pub use successor::{AvatarFate, Obstacle, Successor, SuccessorLoss};
 use ts_rs::TS;
@@ -384,6 +384,9 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
     Invite {
         tag: Tag,
         invite: String,
+        /// For a browser, if the world has a door.
+        #[serde(default)]
+        link: Option<String>,
     },
     Invitations {
         tag: Tag,

@@ -1,4 +1,4 @@
-//! Changing a running world's rules and tables. `docs/PATCHES.md` tells it for founders.
+//! Changing a running world's rules and tables. `docs/RUNNING-A-WORLD.md` tells it for founders.
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;

@@ -1,4 +1,4 @@
-//! The whole world's figures, as any one peer can gather them. `docs/PUBLIC-WORLD.md` tells it for founders.
+//! The whole world's figures, as any one peer can gather them. `docs/RUNNING-A-WORLD.md` tells it for founders.
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;

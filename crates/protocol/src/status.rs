@@ -1,6 +1,6 @@
 //! A peer's account of itself.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
@@ -31,6 +31,8 @@ pub struct Status {
     /// It answered, but stored no record of where this peer is.
     #[serde(default)]
     pub dht_refuses: bool,
+    #[serde(default)]
+    pub symmetric_routers: SymmetricRouters,
     /// Where the player is, once known.
     pub cell: Option<CellId>,
     /// Peers in the routing table.
@@ -84,7 +86,7 @@ pub struct Status {
     /// The avatar is in play, or this peer has seen it set out on the crossing that it is on.
     #[serde(default)]
     pub knows_homestead: bool,
-    /// In a successor that this peer has founded: the cells that only it and its backup have yet.
+    /// In a successor that this peer has founded: the cells of its backup that have yet to have a whole group.
     #[serde(default)]
     pub on_backup: u32,
     /// What the other members of a small world run. In a large one, only those who cannot talk to this peer.
@@ -307,3 +309,11 @@ pub struct Uplink {
 pub const NO_ROLLBACK: &str = "nothing was done. A folder that was moved, copied or restored no longer goes on as the same world on its \
     owner's word. `driftmoor refound` founds a successor from it in one step, which your friends can follow. If this machine has \
     only been rebooted, plain `driftmoor vouch` will do";
+
+/// The routers that change ports, as far as the DHT shows. Two peers behind such cannot meet without a third.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct SymmetricRouters {
+    pub own: bool,
+    /// The address of one whose peer has looked for this world.
+    pub friends: Option<IpAddr>,
+}

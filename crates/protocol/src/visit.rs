@@ -31,11 +31,15 @@ pub enum FromDoor {
     DoorAsks {
         questions: Vec<(Hash, Question)>,
     },
+    /// The welcome's list again, since it has come to know another.
+    DoorOthers {
+        doors: Vec<String>,
+    },
     /// For the page to bring along next time.
     DoorMemory {
         memory: Data,
     },
-    /// After a second in which it has said nothing else.
+    /// After half a second in which it has said nothing else.
     DoorPulse,
 }
 
@@ -44,6 +48,8 @@ pub enum FromDoor {
 pub enum DoorRefusal {
     /// Try another door.
     Full,
+    /// The same, since this one is out of the world, too old for it, or run by this very key.
+    Closed,
     /// No other door would do better. Tell the player.
     Unfit,
     /// The same player has come again, by another connection.

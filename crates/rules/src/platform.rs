@@ -10,7 +10,8 @@ use crate::catalog::revision;
 use crate::decide::require;
 use crate::limits::{MAX_DATA, MAX_NAME};
 use crate::{
-    Action, Avatar, Breach, Cell, Effects, Event, Overrides, PATCH_BYTES, PenFriend, Satchel, Slot, View, stored,
+    Action, Avatar, Breach, Cell, Effects, Event, LedgerEntry, Overrides, PATCH_BYTES, PenFriend, Satchel, Slot, View,
+    stored,
 };
 
 /// The most that an inscription takes in a page beside its data: a name, a key, and five numbers.
@@ -168,6 +169,11 @@ impl Game for Driftmoor {
 
     fn letters(&self, private: &[u8]) -> Vec<game::Letter> {
         decode::<Private>(private).unwrap_or_default().friends.iter().flat_map(PenFriend::letters).collect()
+    }
+
+    fn used_up(&self, event: &[u8]) -> Vec<Bytes> {
+        let name = |entry| if let LedgerEntry::UsedUp { item, .. } = entry { Some(encode(&item)) } else { None };
+        decode::<Event>(event).iter().flat_map(Event::ledger).filter_map(name).collect()
     }
 
     fn homestead(&self, private: &[u8]) -> Option<CellId> {

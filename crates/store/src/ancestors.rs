@@ -14,7 +14,7 @@ use wire::{Bytes, Hash, World};
 
 use crate::error::{At, Error};
 use crate::{ANCESTORS_DIR, CHUNKS_DIR, COPIES_DIR, DAMAGED_DIR, DAMAGED_LOG_FILE, KEY_FILE, LOG_FILE, PROFILE_FILE};
-use crate::{Folder, LINEAGE_FILE, NEW_INVITE_FILE, Profile, files, guard};
+use crate::{Chunks, Copies, Folder, LINEAGE_FILE, NEW_INVITE_FILE, Profile, files, guard};
 
 const MOVING: &str = "moving";
 /// The id of each world that the folder has left, or was about to. It outlasts `ancestors/`, which the player may delete.
@@ -94,6 +94,12 @@ pub fn last_left(folder: &Path, world: &World) -> Option<Hash> {
 /// Where the folder keeps a world as it last left it.
 pub fn kept_world(folder: &Path, world: Hash) -> Option<PathBuf> {
     places_of(folder, world).take_while(|it| it.exists()).last()
+}
+
+/// The world that the folder's own succeeds, and where its chunks are, if the folder still has it.
+pub(crate) fn inherited(folder: &Path) -> Option<(World, [Chunks; 2])> {
+    let kept = kept_world(folder, world_in(folder).ok()??.ancestor?.id)?;
+    Some((world_in(&kept).ok()??, [Chunks::of(&kept), Copies::of(&kept).chunks()]))
 }
 
 /// The record of the anchor that the old world needs if its replacement is undone.

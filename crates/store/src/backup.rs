@@ -189,6 +189,14 @@ impl Source {
         Ok(())
     }
 
+    /// Adds the images of the last cuts that a folder's replicas keep.
+    pub fn add_kept_images(&mut self, game: &'static dyn Game) {
+        let read = |hash| self.chunk(hash).ok()?;
+        let images = self.snapshots.iter().flat_map(|it| it.images(game, &self.world, read));
+        let images = BTreeMap::from_iter(images.map(|it| ((it.cell, it.tip()), it)));
+        self.snapshots.extend(images.into_values());
+    }
+
     /// For a folder, whose chunks are read only when they are asked for.
     pub fn has_moved_to(&mut self, path: &Path) {
         (self.path, self.chunks) = (path.to_owned(), Shelf::of(path));

@@ -85,8 +85,7 @@ impl Copies {
     /// Replaces the cell's copy, which becomes an earlier copy.
     pub fn keep(&self, snapshot: &Snapshot) -> io::Result<()> {
         let (path, body) = (self.dir().join(snapshot.cell.to_string()), wire::encode(snapshot));
-        let mut names = (0..MAX_EARLIER).map(|number| path.with_extension(format!("{number}.{EARLIER}")));
-        if let Some(earlier) = names.find(|it| !it.exists())
+        if let Some(earlier) = name_for_an_earlier(&path)
             && self.quota.has_slack_for(2 * Limits::on_disk(body.len() as u64))
         {
             // The cell has its copy all the while. Without room it only loses the earlier.
@@ -95,8 +94,18 @@ impl Copies {
                 let _ = self.add(&earlier, file.len() as usize, link);
             }
         }
-        let bytes = [&Hash::of_both(&DISK_VERSION, &body).0[..], &body].concat();
-        self.add(&path, bytes.len(), |draft| files::write(draft, &bytes)?.sync_data())
+        self.write(&path, &body)
+    }
+
+    /// Adds an earlier copy, unless the cell has as many as it may.
+    pub fn keep_as_earlier(&self, snapshot: &Snapshot) -> io::Result<()> {
+        let name = name_for_an_earlier(&self.dir().join(snapshot.cell.to_string()));
+        name.map_or(Ok(()), |name| self.write(&name, &wire::encode(snapshot)))
+    }
+
+    fn write(&self, path: &Path, body: &Bytes) -> io::Result<()> {
+        let bytes = [&Hash::of_both(&DISK_VERSION, body).0[..], body].concat();
+        self.add(path, bytes.len(), |draft| files::write(draft, &bytes)?.sync_data())
     }
 
     /// The record of the clocks of cells that the peer does not host.
@@ -197,6 +206,10 @@ impl Copies {
         let files = named.iter().map(|chunk| chunks.path(chunk.hash)).chain(self.files()?);
         files.take_while(|_| !self.quota.has_slack_for(0)).try_for_each(|file| self.remove(&file))
     }
+}
+
+fn name_for_an_earlier(path: &Path) -> Option<PathBuf> {
+    (0..MAX_EARLIER).map(|number| path.with_extension(format!("{number}.{EARLIER}"))).find(|it| !it.exists())
 }
 
 fn cell_in(name: &Path) -> Option<u32> {

@@ -39,6 +39,8 @@ pub struct Contents {
     pub guard: Guard,
     /// What the limit leaves for cells, if there is one.
     pub room: Option<u64>,
+    /// For [`peer::Peer::inherit_chunks`].
+    pub ancestor: Option<wire::World>,
 }
 
 /// Carries out a peer's effects on its folder. The threads end when this is dropped.
@@ -131,8 +133,9 @@ impl Disk {
             chunks.create_dir().and_then(|()| Copies::of(folder).share_chunks()).at(folder)?;
         }
         let stored = chunks.recover().and_then(|()| chunks.list()).at(folder)?;
-        let mut contents =
-            Contents { records, kept: chunks_to_keep(folder, &stored), chunks: stored, guard, room: None };
+        let (ancestor, old_chunks) = crate::ancestors::inherited(folder).unzip();
+        let kept = chunks_to_keep(folder, &stored);
+        let mut contents = Contents { records, kept, chunks: stored, guard, room: None, ancestor };
         let mut quota = Quota::default();
         if let Some(limit) = limit {
             let [of_chunks, of_copies, of_log] =
@@ -154,7 +157,9 @@ impl Disk {
         };
         named("log").spawn(keep).at(folder)?;
         let spare = copies.clone();
-        named("chunks").spawn(move || keep_chunks(&place, &chunks, &spare, &quota, &jobs, done)).at(folder)?;
+        let old_chunks = old_chunks.map_or(Vec::new(), Vec::from);
+        let keep = move || keep_chunks(&place, &chunks, &spare, &old_chunks, &quota, &jobs, done);
+        named("chunks").spawn(keep).at(folder)?;
         Ok((Self { log, nudges, chunk_jobs, copies, _last_scrub: LastScrub(ended) }, contents))
     }
 
@@ -230,6 +235,7 @@ fn keep_chunks(
     place: &Place,
     chunks: &Chunks,
     copies: &Copies,
+    old_chunks: &[Chunks],
     quota: &Quota,
     jobs: &Receiver<(Hash, Job)>,
     done: impl Fn(Input),
@@ -265,7 +271,11 @@ fn keep_chunks(
             Ok(Some(Input::ChunkRead(_, None))) => {
                 let spare = copies.check_chunk(hash).ok().flatten();
                 let is_mended = |bytes: &Bytes| run(&Job::Store(bytes.clone())).is_ok();
-                done(Input::ChunkRead(hash, spare.filter(is_mended).map(Blob::Bytes)));
+                // The peer stores an old world's chunk itself if it wants it, unless it believes that it has it.
+                let old = || old_chunks.iter().find_map(|it| it.read(hash).ok()?);
+                let is_needless_or_mended = |bytes: &Bytes| !chunks.damaged(hash).exists() || is_mended(bytes);
+                let found = spare.filter(is_mended).or_else(|| old().filter(is_needless_or_mended));
+                done(Input::ChunkRead(hash, found.map(Blob::Bytes)));
             }
             Ok(completion) => completion.into_iter().for_each(&done),
             Err(error) => {

@@ -50,6 +50,11 @@ impl DoorUrl {
         self.0.starts_with("https://")
     }
 
+    /// Whether it means something only inside one home.
+    pub fn is_local(&self) -> bool {
+        self.host().parse().is_ok_and(crate::is_local)
+    }
+
     /// An IPv6 address comes without its brackets.
     pub fn host(&self) -> &str {
         split(&self.0).map_or("", |(host, _)| host)

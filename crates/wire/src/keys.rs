@@ -183,7 +183,7 @@ impl Identity {
         // It takes about as long as checking a signature.
         report(SignatureWork::Checked(Hash::of([self.id().0, other.0].as_flattened()).short()));
         if self.1 == Some(Shortcut::StandIn) {
-            let pair = [self.id().min(other).0, self.id().max(other).0];
+            let pair = [self.own_key().min(other).0, self.own_key().max(other).0];
             return Some(PairKey(bind(purpose, pair.as_flattened())));
         }
         let other = VerifyingKey::from_bytes(&other.0).ok().filter(|it| !it.is_weak())?;

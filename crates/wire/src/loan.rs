@@ -182,6 +182,16 @@ mod tests {
     }
 
     #[test]
+    fn a_borrower_shares_a_pair_key_under_the_lent_key_in_the_simulator_too() {
+        let real = (lend(&Identity::from_secret([1; 32])), Identity::from_secret([3; 32]));
+        let simulate = |it: &Identity| it.clone().simulated(crate::Shortcut::StandIn);
+        for (door, voter) in [(simulate(&real.0), simulate(&real.1)), real] {
+            let code = |own: &Identity, other| own.pair_key("word", other).unwrap().code(b"saved");
+            assert_eq!(code(&door, voter.id()), code(&voter, door.lender().unwrap().loan().key));
+        }
+    }
+
+    #[test]
     fn a_borrower_signs_and_seals_as_the_player_only_once_the_player_has_answered() {
         let [ada, bo] = [1, 3].map(|byte| Identity::from_secret([byte; 32]));
         let door = lend(&ada);

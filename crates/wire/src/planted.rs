@@ -22,6 +22,12 @@ pub enum Bug {
     NeedNoWords,
     /// A thawed cell's founder does not ask who has signed the certificate that wakes it.
     WakeOnAnySignature,
+    /// A fault, and no bug of the platform's: the game's rules panic at some entries.
+    PanicInRules,
+    /// A replica that such a panic has halted is erased.
+    EraseHaltedLog,
+    /// A cell takes an arrival from beyond a cut without making that cut first.
+    IgnoreCutOfImports,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,6 +53,10 @@ impl Planted {
 
 #[cfg(not(debug_assertions))]
 impl Planted {
+    pub const fn and(self, _: Bug) -> Self {
+        self
+    }
+
     pub const fn has(self, _: Bug) -> bool {
         false
     }

@@ -135,6 +135,17 @@ pub struct Invite {
 }
 
 impl Invite {
+    /// The address at which a browser can play by it. `None` if it names no door that its maker would trust with a visitor.
+    ///
+    /// The door knows the way in, so the link leaves out most addresses, and its QR code is half the size. A browser sends no
+    /// server what follows the `#`. A link can be read as an invite.
+    pub fn link(&self) -> Option<String> {
+        let door = self.doors.iter().find(|door| door.is_trusted)?;
+        let contacts = self.contacts.iter().copied().take(1).collect();
+        let short = Self { contacts, names: Vec::new(), doors: vec![door.clone()], ..self.clone() };
+        Some(format!("{}/#{short}", door.url))
+    }
+
     /// The same invite, which reaches the world as a newer one does.
     pub fn with_addresses_of(self, newer: &Self) -> Self {
         // The first contact names the maker.

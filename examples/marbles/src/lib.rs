@@ -1,4 +1,4 @@
-//! Marbles: a whole game on Driftmoor's platform. `docs/A-NEW-GAME.md` builds it step by step.
+//! Marbles: a whole game on Driftmoor's platform. `docs/EXTENDING.md` builds it step by step.
 //!
 //! Every cell is a yard with a signboard, and begins with three marbles. Players pocket them, carry them to other yards
 //! and drop them there. There will never be more, so if the platform keeps its promises, each is always in one place.

@@ -197,7 +197,12 @@ export class CoreClient<D extends Dialect> {
 
   /** A new invite. */
   async invite(options: Api.InviteOptions = {}): Promise<string> {
-    return (await this.question({ type: "invite", tag: ++this.lastTag, options })).invite;
+    return (await this.inviteWithLink(options)).invite;
+  }
+
+  /** The same, and if the world has a door, the link by which a browser can play. */
+  inviteWithLink(options: Api.InviteOptions = {}): Promise<Answer<"invite", D>> {
+    return this.question({ type: "invite", tag: ++this.lastTag, options });
   }
 
   /** The invites that a player has made, and who came by them. */

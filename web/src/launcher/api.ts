@@ -8,6 +8,7 @@ export interface Settings {
   "map-port": string;
   listen: string;
   http: string;
+  door: string;
   "always-on": boolean;
 }
 
@@ -61,7 +62,7 @@ export interface NewWorld {
   settings: Chosen;
 }
 
-export type Question = "invite" | "doctor" | "backup" | "key-for-successor" | "vouch";
+export type Question = "doctor" | "backup" | "key-for-successor" | "vouch";
 
 export interface Move {
   key: string;
@@ -124,6 +125,11 @@ export async function ask(number: number, question: Question): Promise<Output> {
   const output = await post<Output>(`worlds/${number}/ask`, question);
   if (!output.out) throw new Error(output.err.replace(/^error: /, ""));
   return output;
+}
+
+/** It has a link if the world has a door. */
+export function invite(number: number): Promise<{ invite: string; link: string | null; note: string }> {
+  return post(`worlds/${number}/invite`, null);
 }
 
 /** Returns the report. */

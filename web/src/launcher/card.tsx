@@ -2,6 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useRef, useState } from "preact/hooks";
+import { QrCode } from "../ui/qr-code";
 import * as api from "./api";
 import { JoinAfresh, WorldSettings } from "./forms";
 import { Moving } from "./moving";
@@ -30,13 +31,20 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
   }
 
   async function invite() {
-    const { out, err } = await api.ask(number, "invite");
+    const { invite, link, note } = await api.invite(number);
     const body = (
       <>
         <p class="about">Send this to somebody you trust. They start Driftmoor, and paste it into “Join a world”.</p>
-        <Copyable label="Invite" text={out} />
+        <Copyable label="Invite" text={invite} />
+        {link && (
+          <>
+            <p class="about">Or they play in a browser, with nothing installed.</p>
+            <Copyable label="Link" text={link} />
+            <QrCode link={link} />
+          </>
+        )}
         <small>It admits anybody who has it. To limit or withdraw it, open “Help &amp; invite” in the game.</small>
-        {err && <p class="note">{sentence(err.replace(/^note: /, ""))}</p>}
+        {note && <p class="note">{sentence(note)}</p>}
       </>
     );
     show({ title: "Invite a friend", body });

@@ -40,6 +40,7 @@ const UPLOADS = {
 };
 const DISKS = { "": "What the world needs", "100MB": "100 MB", "500MB": "500 MB", "2GB": "2 GB", "10GB": "10 GB" };
 const PORTS = { "": "if that is needed", always: "always", never: "never" };
+const DOORS = { "": "no", home: "from this home, by a link" };
 /** An invite may lead to a world that has its limits already, and the form cannot know which. */
 const AS_BEFORE = "as-before";
 const VISIBLE = /[^\s\p{Cc}\p{Default_Ignorable_Code_Point}]/u;
@@ -51,6 +52,7 @@ const UNSET: api.Settings = {
   "map-port": "",
   listen: "",
   http: "",
+  door: "",
   "always-on": false,
 };
 
@@ -276,6 +278,7 @@ function SettingsFields({
           <input type="checkbox" name="always-on" defaultChecked={settings["always-on"]} />
           This machine stays on, and keeps the world open for friends
         </label>
+        <Choice label="Let phones and browsers in" name="door" choices={DOORS} first={settings.door} />
         <Field label="Public address" hint={`Only if you have forwarded ${forwarded} in your router yourself.`}>
           <input name="advertise" defaultValue={settings.advertise} placeholder={`home.example.org:${port ?? 7470}`} />
         </Field>
@@ -321,6 +324,7 @@ function settingsIn(form: FormData): api.Chosen {
     "map-port": text("map-port"),
     listen: text("listen"),
     http: text("http"),
+    door: text("door"),
     "always-on": form.has("always-on"),
   };
 }

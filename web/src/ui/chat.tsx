@@ -23,6 +23,8 @@ function useHeldLines({ game }: Props) {
   return { lines, hasNewer: shown !== newest, toNewest, props: { ref: list, onScroll } };
 }
 
+const PROMPT = matchMedia("(hover: none)").matches ? "Say something" : "Press Enter to say something";
+
 export function Chat({ game }: Props) {
   const draft = useDraft(game, "chat", limits.MAX_SAY);
   const list = useHeldLines({ game });
@@ -60,7 +62,7 @@ export function Chat({ game }: Props) {
       <input
         aria-label="Say something"
         enterKeyHint="send"
-        placeholder={isOnProbation ? "On probation: you cannot talk yet" : "Press Enter to say something"}
+        placeholder={isOnProbation ? "On probation: you cannot talk yet" : PROMPT}
         {...draft.input}
       />
     </form>

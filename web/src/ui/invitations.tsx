@@ -10,6 +10,7 @@ import { term } from "./moderation/parts";
 import { type Props, Twice, Window } from "./parts";
 import { Who } from "./people";
 import { portrait } from "./pictures";
+import { QrCode } from "./qr-code";
 import { useStatus } from "./status";
 
 const NOT_CONFIRMED = "The expulsion is not confirmed yet, since island 0 did not answer. Stay online until it does.";
@@ -88,28 +89,33 @@ export function Invitations({ game }: Props) {
 }
 
 function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
-  const [[command, setCommand], [trouble, setTrouble], [busy, setBusy]] = [useState(""), useState(""), useState(false)];
-  const [copied, setCopied] = useState(false);
-  const copy = () =>
-    navigator.clipboard.writeText(command).then(
-      () => setCopied(true),
+  const [made, setMade] = useState<{ invite: string; link: string | null } | null>(null);
+  const [[trouble, setTrouble], [busy, setBusy], [copied, setCopied]] = [useState(""), useState(false), useState("")];
+  const copy = (text: string) =>
+    navigator.clipboard.writeText(text).then(
+      () => setCopied(text),
       () => setTrouble("The browser did not allow copying. Select the invite, and copy it yourself."),
     );
+  const copyable = (label: string, text: string) => (
+    <div class="made">
+      <input readOnly aria-label={label} value={text} onFocus={(it) => it.currentTarget.select()} />
+      <button class="primary" onClick={() => copy(text)}>
+        {copied === text ? "Copied" : "Copy"}
+      </button>
+    </div>
+  );
   const submit = async (event: SubmitEvent) => {
     event.preventDefault();
     const form = new FormData(event.currentTarget as HTMLFormElement);
     const limit = (name: string) => Number(form.get(name)) || undefined;
     setBusy(true);
-    setCopied(false);
     try {
       const options = { label: String(form.get("label")).trim(), uses: limit("uses"), seconds: limit("seconds") };
-      setCommand(
-        `driftmoor join ${await client.invite({ ...options, screening: form.get("screening") as Screening })}`,
-      );
+      setMade(await client.inviteWithLink({ ...options, screening: form.get("screening") as Screening }));
       setTrouble("");
       onMade();
     } catch (error) {
-      setCommand("");
+      setMade(null);
       setTrouble(sentence((error as Error).message));
     }
     setBusy(false);
@@ -127,19 +133,21 @@ function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
         </button>
       </form>
       {trouble && <p role="alert">{trouble}</p>}
-      {command && (
+      {made && (
         <>
-          <div class="made">
-            <input readOnly aria-label="Invite" value={command} onFocus={(it) => it.currentTarget.select()} />
-            <button class="primary" onClick={copy}>
-              {copied ? "Copied" : "Copy"}
-            </button>
-          </div>
+          {copyable("Invite", `driftmoor join ${made.invite}`)}
           <small>
             {launcher
               ? "This world is local, so it can be joined only from this machine."
               : "Your friend pastes this into “Join a world”, or runs it, and starts beside you. It works while you are away, too."}
           </small>
+        </>
+      )}
+      {made?.link && (
+        <>
+          {copyable("Link", made.link)}
+          <small>Or your friend opens this link, and plays in a browser with nothing installed.</small>
+          <QrCode link={made.link} />
         </>
       )}
     </section>

@@ -1,11 +1,13 @@
-/** A visitor's way to the world: one door at a time, which looks to a `Client` like a peer's socket. See `docs/DOORS.md`. */
+/** A visitor's way to the world: one door at a time, which looks to a `Client` like a peer's socket. See `docs/RUNNING-A-WORLD.md`. */
 
 import type { Socket } from "@driftmoor/client";
 import type { Key } from "./key";
 import { answer, lend, type Question } from "./lender";
 
-/** A door speaks every second. */
-const SILENCE_MS = 2500;
+/** A door speaks twice a second. */
+const SILENCE_MS = 2000;
+/** A longer silence has outlasted its timer, so it was this page that stood still. */
+const SLEEP_MS = 2 * SILENCE_MS;
 /** A door that has not answered by then is still waited for, but the next is called too. */
 const HEAD_START_MS = 500;
 const WELCOME_WITHIN_MS = 6000;
@@ -27,8 +29,9 @@ export interface Welcome {
 
 type FromDoor =
   | Welcome
-  | { type: "door_refuses"; why: "full" | "unfit" | "replaced"; message: string }
+  | { type: "door_refuses"; why: "full" | "closed" | "unfit" | "replaced"; message: string }
   | { type: "door_asks"; questions: [string, Question][] }
+  | { type: "door_others"; doors: string[] }
   | { type: "door_memory"; memory: string }
   | { type: "door_pulse" };
 
@@ -128,6 +131,8 @@ export class Doors {
   at: Reached | null = null;
   /** Why no door has taken the visitor yet, or with `isFinal`, why none will. */
   trouble: { message: string; isFinal: boolean } | null = null;
+  /** The last door that was lost in use. */
+  lost: string | null = null;
 
   constructor(readonly options: Options) {}
 
@@ -141,6 +146,12 @@ export class Doors {
   set(at: Reached | null, trouble: Doors["trouble"] = null): void {
     [this.at, this.trouble] = [at, trouble];
     this.options.onChange();
+  }
+
+  /** `own` is tried first from now on, and then the `others` that it names, the nearest first. */
+  learn(own: string, others: string[]): void {
+    const { ticket } = this.options;
+    ticket.doors = [...new Set([own, ...others, ...ticket.doors])].slice(0, MOST_DOORS);
   }
 
   /** It goes to the end of the list. */
@@ -159,30 +170,48 @@ class Line implements Socket {
 
   private at: Reached | null = null;
   private isClosed = false;
+  /** The client has heard from a door's peer, so another door needs another line. */
+  private isInUse = false;
   /** Once the player is in play, the door has its login and gets no other. */
   private isLoggedIn = false;
   private silence?: ReturnType<typeof setTimeout>;
-  private heardAt = 0;
+  private heardAt = Infinity;
+  /** When it first read something after it had stood still. That may have waited all the while. */
+  private wokeAt = 0;
   private pulsedAt = 0;
   private lentAt = 0;
-  private readonly full = new Set<string>();
+  /** Of the doors that were full or closed. */
+  private readonly refusals = new Map<string, string>();
 
   constructor(private readonly doors: Doors) {}
 
   async connect(): Promise<void> {
     const { ticket, key } = this.doors.options;
     if (this.doors.trouble?.isFinal) return;
-    const untried = ticket.doors.filter((url) => !this.full.has(url));
-    const at = await reach(untried, (it) => it.world === ticket.world);
+    // A door that has refused may have room again long before the lost one has been waited for.
+    const passedOver = this.refusals.size > 0 ? this.doors.lost : null;
+    const untried = ticket.doors.filter((url) => !this.refusals.has(url) && url !== passedOver);
+    let hasMovedOn = false;
+    const at = await reach(untried, ({ world }) => {
+      hasMovedOn ||= world !== ticket.world;
+      return world === ticket.world;
+    });
     if (this.isClosed) return at?.socket.close();
     if (!at) {
-      const message = this.full.size ? "Every door that answers is full." : "No door of this world answers.";
+      const [refusal] = this.refusals.values();
+      const message = refusal
+        ? `No door lets you in: ${refusal}.`
+        : hasMovedOn
+          ? "This world’s door now serves another, most likely its successor. Ask for a new link, and open it in this browser, which has your key."
+          : "No door of this world answers.";
+      // It may be back by the next round, and gets its head start then.
+      if (passedOver) this.doors.learn(passedOver, []);
       this.doors.set(null, { message: `${message} This page keeps trying.`, isFinal: false });
       // Or a full door would be asked four times a second.
-      return void setTimeout(() => this.end(), 1000 + Math.random() * 1000);
+      return void setTimeout(() => this.end(), 500 + Math.random() * 1000);
     }
     this.at = at;
-    ticket.doors = [...new Set([at.url, ...at.welcome.doors, ...ticket.doors])].slice(0, MOST_DOORS);
+    this.doors.learn(at.url, at.welcome.doors);
     at.socket.onmessage = ({ data }) => this.hear(at, data);
     at.socket.onclose = () => this.giveUp(at);
     const { invite, name, lastLogin, memory } = ticket;
@@ -208,7 +237,11 @@ class Line implements Socket {
   }
 
   /** A locked phone's timers stand still, and its door has long given it up. */
-  private readonly onWaking = () => Date.now() - this.heardAt > SILENCE_MS && this.end();
+  private readonly onWaking = () => (Date.now() - this.heardAt > SILENCE_MS || this.hasSlept()) && this.end();
+
+  private hasSlept(): boolean {
+    return Date.now() - this.heardAt > SLEEP_MS || Date.now() - this.wokeAt < SLEEP_MS;
+  }
 
   private leave(): void {
     document.removeEventListener("visibilitychange", this.onWaking);
@@ -225,13 +258,18 @@ class Line implements Socket {
   }
 
   private giveUp(at: Reached): void {
-    this.doors.demote(at.url);
+    // Then its door is not at fault, and is still the nearest.
+    if (!this.hasSlept()) {
+      this.doors.lost = at.url;
+      this.doors.demote(at.url);
+    }
     this.doors.set(null);
     this.end();
   }
 
   /** The second timer lets a page that was itself held up read what has come. */
   private awaitPulse(at: Reached): void {
+    if (Date.now() - this.heardAt > SLEEP_MS) this.wokeAt = Date.now();
     this.heardAt = Date.now();
     clearTimeout(this.silence);
     this.silence = setTimeout(() => (this.silence = setTimeout(() => this.giveUp(at), 50)), SILENCE_MS);
@@ -243,6 +281,7 @@ class Line implements Socket {
     this.keepUp(at);
     const message = text.startsWith('{"type":"door_') ? parse(text) : null;
     if (!message) {
+      this.isInUse = true;
       this.isLoggedIn ||= text.startsWith('{"type":"events"');
       (this.onmessage as ((event: { data: string }) => void) | null)?.({ data: text });
     } else if (message.type === "door_asks") {
@@ -254,11 +293,15 @@ class Line implements Socket {
       const answers = message.questions.map(([id, question]) => [id, answer(key, question, allows)]);
       onChange();
       this.say({ type: "door_answers", answers });
+    } else if (message.type === "door_others") {
+      this.doors.learn(at.url, message.doors);
+      onChange();
     } else if (message.type === "door_memory") {
       ticket.memory = message.memory;
       onChange();
-    } else if (message.type === "door_refuses" && message.why === "full") {
-      this.full.add(at.url);
+    } else if (message.type === "door_refuses" && (message.why === "full" || message.why === "closed")) {
+      if (this.isInUse) return this.giveUp(at);
+      this.refusals.set(at.url, message.message);
       this.leave();
       this.doors.demote(at.url);
       void this.connect();

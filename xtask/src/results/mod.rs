@@ -1,4 +1,4 @@
-//! Turns the reports in `results/` into `docs/RESULTS.md` and its plots, so that no figure is copied by hand.
+//! Turns the reports in `results/` into that folder's `README.md` and its plots, so that no figure is copied by hand.
 //!
 //! Most plots go by what a report says of itself. It does not say how big its crowd was, or that it is a rival's, so
 //! its name does: `crowd-900.json` and `crowd-900-baseline.json` are points of two lines. A second seed ends in `.2.json`.
@@ -52,8 +52,8 @@ pub fn write(options: Options) -> Result<()> {
         }
         fs::write(root().join("results").join(&pair[1]).with_added_extension("json"), format!("{report}\n"))?;
     }
-    fs::create_dir_all(root().join("docs/plots"))?;
-    documents()?.into_iter().try_for_each(|(path, text)| Ok(fs::write(root().join("docs").join(path), text)?))
+    fs::create_dir_all(root().join("results/plots"))?;
+    documents()?.into_iter().try_for_each(|(path, text)| Ok(fs::write(root().join("results").join(path), text)?))
 }
 
 fn read(path: &Path) -> Result<Value> {
@@ -61,7 +61,7 @@ fn read(path: &Path) -> Result<Value> {
     read().with_context(|| format!("cannot read the report {}", path.display()))
 }
 
-/// Each with its path inside `docs/`.
+/// Each with its path inside `results/`.
 fn documents() -> Result<Vec<(String, String)>> {
     let mut runs = Vec::new();
     for entry in fs::read_dir(root().join("results"))? {
@@ -76,8 +76,8 @@ fn documents() -> Result<Vec<(String, String)>> {
     let long = runs.iter().filter(|run| LONG.contains(&run.about("scenario").as_str()));
     plots.extend(long.map(|run| (run.name.clone(), over_time(run))));
 
-    let mut page = "# Results\n\nWritten by `cargo xtask results` from the reports in [results/](../results/). \
-        [PERFORMANCE.md](PERFORMANCE.md) says what they mean.\n"
+    let mut page = "# Results\n\nWritten by `cargo xtask results` from the reports in this folder, each of the commit that it names. \
+        [PERFORMANCE.md](../docs/PERFORMANCE.md) has today's figures.\n"
         .to_owned();
     let mut documents = Vec::new();
     for (name, mut panels) in plots {
@@ -88,7 +88,7 @@ fn documents() -> Result<Vec<(String, String)>> {
         }
     }
     runs.iter().try_for_each(|run| run.tabulate(&mut page))?;
-    documents.push(("RESULTS.md".to_owned(), page));
+    documents.push(("README.md".to_owned(), page));
     Ok(documents)
 }
 
@@ -160,7 +160,7 @@ impl Run {
         let (name, mode) = (&self.name, self.mode());
         let [scenario, peers, seconds, seed, commit, replay] =
             ["scenario", "peers", "duration_s", "seed", "commit", "replay"].map(|field| self.about(field));
-        writeln!(page, "\n## [{name}](../results/{name}.json)\n")?;
+        writeln!(page, "\n## [{name}]({name}.json)\n")?;
         writeln!(
             page,
             "`{scenario}`, **{mode}**: {peers} peers at the start, {seconds} s, seed {seed}, `{commit}`.\n"
@@ -205,8 +205,8 @@ mod tests {
     #[test]
     fn the_documents_are_those_of_the_kept_reports_and_name_no_machines_paths() {
         for (path, text) in documents().unwrap() {
-            let kept = fs::read_to_string(root().join("docs").join(&path)).unwrap_or_default();
-            assert!(kept == text, "docs/{path} is out of date: run `cargo xtask results`");
+            let kept = fs::read_to_string(root().join("results").join(&path)).unwrap_or_default();
+            assert!(kept == text, "results/{path} is out of date: run `cargo xtask results`");
             let mut commands = text.lines().filter(|line| line.starts_with("    driftmoor-lab"));
             assert_eq!(commands.find(|command| command.contains(" /")), None);
         }

@@ -61,6 +61,7 @@ impl Game for GuardedGame {
         fn seal(self: &Self, action: Bytes, seal: &wire::Seal) -> Result<Bytes, Breach>, or Err(NO_SUCH_BREACH);
         fn unseal(self: &Self, private: Bytes, reader: PlayerId, seal_with: &dyn Fn(PlayerId) -> Option<wire::Seal>) -> Bytes, or Bytes::new();
         fn letters(self: &Self, private: &[u8]) -> Vec<Letter>, or Vec::new();
+        fn used_up(self: &Self, event: &[u8]) -> Vec<Bytes>, or Vec::new();
         fn homestead(self: &Self, private: &[u8]) -> Option<CellId>, or None;
     }
 }

@@ -55,11 +55,6 @@ impl Node {
         self.raw().raft.state == StateRole::Follower
     }
 
-    pub fn tip(&self) -> Tip {
-        let log = &self.raw().raft.raft_log;
-        Tip { epoch: Epoch(log.last_term()), index: Index(log.last_index()) }
-    }
-
     pub fn committed(&self) -> Tip {
         let (index, epoch) = self.raw().raft.raft_log.commit_info();
         Tip { epoch: Epoch(epoch), index: Index(index) }

@@ -13,7 +13,7 @@ use wire::{Epoch, Index, MemberId};
 
 use super::translation::{member, raft_id};
 use crate::LogSnapshot;
-use crate::log::Log;
+use crate::log::{Log, Tip};
 
 /// Appends in flight to one member: a crowd's fifty entries a second, over a bad round trip.
 pub(crate) const MAX_IN_FLIGHT: usize = 32;
@@ -83,6 +83,12 @@ impl Node {
 
     pub fn last_index(&self) -> Index {
         self.ask(|node| Index(node.raft.raft_log.last_index()), |parked| parked.log.last())
+    }
+
+    pub fn tip(&self) -> Tip {
+        let running = |node: &RawNode<Log>| Epoch(node.raft.raft_log.last_term());
+        let parked = |Parked { log, .. }: &Parked| log.entry(log.last()).map_or(log.base().epoch, |it| it.epoch);
+        Tip { epoch: self.ask(running, parked), index: self.last_index() }
     }
 
     pub fn vote(&self) -> Option<MemberId> {

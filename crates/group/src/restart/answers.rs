@@ -19,6 +19,7 @@ const ANSWER_LASTS: Duration = Duration::from_secs(8);
 const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What some answers come to.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Weight {
     Short,
     /// All that could be asked for, but the member may have been the only one to hold an entry.
@@ -28,17 +29,19 @@ enum Weight {
 
 #[derive(Clone, Copy)]
 pub(super) struct Answer {
-    member: MemberId,
+    pub member: MemberId,
     epoch: Epoch,
     tip: Tip,
-    is_witness: bool,
+    pub is_witness: bool,
+    pub is_proven: bool,
     at: Time,
 }
 
 impl Group {
     pub(crate) fn vouch(&self) -> Body {
-        let is_witness = self.doubt() <= Some(Doubt::Unproven);
-        Body::Vouch { tip: self.tip(), committed: self.committed(), is_witness: is_witness && !self.awaits_poll }
+        let is_witness = self.doubt() <= Some(Doubt::Unproven) && !self.awaits_poll;
+        let is_proven = self.doubt().is_none() || self.has_owners_word();
+        Body::Vouch { tip: self.tip(), committed: self.committed(), is_witness, is_proven }
     }
 
     pub(crate) fn seek_confirmation(&mut self, now: Time, peers: &impl Liveness) {
@@ -66,17 +69,9 @@ impl Group {
                 && peers.standing(voter.contact.id) != Standing::Down
                 && confirmation.answers.iter().all(|answer| answer.member != voter.id || !still_counts(answer))
         });
-        let is_first_round = !std::mem::replace(&mut confirmation.has_asked, true);
-        if is_first_round
-            && peers.is_at_leisure()
-            && confirmation.doubt == Doubt::Unproven
-            && configs.len() == 1
-            && !asks_learners
-        {
-            // No more than are needed. Each member begins with the seat after its own, so that all answer as often.
-            unanswered.sort_by_key(|voter| (voter.id < me, voter.id));
-            unanswered.truncate(configs[0].majority());
-        }
+        confirmation.last_call.known = configs.iter().flat_map(|config| config.voters().map(|it| it.id)).collect();
+        confirmation.last_call.in_reach = unanswered.iter().map(|voter| voter.id).collect();
+        confirmation.has_asked = true;
         for voter in unanswered {
             self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), self.confirm())));
         }
@@ -105,14 +100,21 @@ impl Group {
         is_overruled || is_pair && !counts && adds_only_uncommitted && self.doubt() == Some(Doubt::Unproven)
     }
 
-    pub(crate) fn on_vouch(&mut self, now: Time, message: &Message, tip: Tip, is_witness: bool) {
+    pub(crate) fn on_vouch(&mut self, now: Time, message: &Message, tip: Tip, is_witness: bool, is_proven: bool) {
         // One that was rolled back since may have forgotten anything. A better log is fetched first.
         let is_apart = self.is_from_a_later_era(message);
         let (epoch, is_witness) = if is_apart { (self.epoch(), false) } else { (message.epoch, is_witness) };
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.answers.retain(|answer| answer.member != message.from);
         confirmation.answers.truncate(2 * Configuration::MAX);
-        confirmation.answers.push(Answer { member: message.from, epoch, tip, is_witness, at: now });
+        confirmation.answers.push(Answer {
+            member: message.from,
+            epoch,
+            tip,
+            is_witness,
+            is_proven: is_proven && is_witness,
+            at: now,
+        });
         self.weigh_answers(now, false);
     }
 
@@ -179,11 +181,10 @@ impl Group {
         }
         let said_current = confirmation.is_said_current();
         let witnesses: Vec<_> = confirmation.answers.iter().copied().filter(|answer| answer.is_witness).collect();
-        let may_go_on = match (
-            weigh(me, said_current, &witnesses, &configs, ahead.as_ref()),
-            weigh(me, said_current, &confirmation.answers, &configs, ahead.as_ref()),
-        ) {
-            (Weight::Enough, _) => true,
+        let weight = weigh(me, said_current, &witnesses, &configs, ahead.as_ref());
+        confirmation.last_call.ends.take_if(|_| matches!(weight, Weight::Short));
+        let may_go_on = match (weight, weigh(me, said_current, &confirmation.answers, &configs, ahead.as_ref())) {
+            (Weight::Enough, _) => !confirmation.waits_for_the_rest(now, me, &configs),
             (Weight::TooFewVoters, _) => {
                 confirmation.needs_poll = true;
                 polled && (confirmation.doubt == Doubt::Unproven || confirmation.unseated_at == Some(tip))
@@ -200,12 +201,27 @@ impl Group {
         };
         if may_go_on {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch).fold(self.node.epoch(), Epoch::max);
+            if weight == Weight::Enough {
+                self.drop_unsent_demotion();
+            }
             self.node.become_follower(epoch, None);
             // We may have voted in this epoch, and cannot know for whom.
             self.node.abstain();
             self.phase = Phase::Member(Candidacy::default());
             self.note(Notable::Confirmed);
         }
+    }
+
+    /// The other of two has confirmed this member, so it lacks any logged change that would leave us the only voter. Another
+    /// disk of ours may have that entry too. Once it was committed both would vote alone, and neither need hear of the other.
+    fn drop_unsent_demotion(&mut self) {
+        let configs = self.configs();
+        let Some(alone) = configs.iter().find(|it| it.has_only(self.me) && it.index > self.committed().index) else {
+            return;
+        };
+        let mut snapshot = self.snapshot();
+        snapshot.entries.truncate((alone.index.0 - snapshot.checkpoint.index.0 - 1) as usize);
+        self.adopt(snapshot, self.epoch(), Some(self.me));
     }
 }
 

@@ -30,6 +30,7 @@ impl Group {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return false };
         if confirmation.doubt == Doubt::Contested {
             (confirmation.doubt, confirmation.overrules_hearsay) = (Doubt::Unproven, true);
+            confirmation.unseated_at = None;
             confirmation.answers.clear();
         }
         confirmation.has_word = true;

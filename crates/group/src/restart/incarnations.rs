@@ -8,11 +8,15 @@ use wire::{MemberId, Rng, Time};
 use super::{Doubt, Refutation};
 use crate::certificate::Statement;
 use crate::group::Phase;
+use crate::log::Tip;
 use crate::message::Body;
 use crate::{Configuration, Group, Message, Signer};
 
 /// A member that a twin has superseded waits this long before it takes the seat back.
 const TWIN_TRUCE: Duration = Duration::from_secs(5);
+
+/// A doubted disk's incarnation is ahead by at least so many. Its original would have to reboot as often to outdo it unawares.
+const LEAP: u32 = 256;
 
 /// Counts a member's unproven restarts. Three random bytes make it a nonce too, and by three more its member knows it for its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,6 +25,11 @@ pub(crate) struct Incarnation(u32, [u8; 6]);
 impl Incarnation {
     fn next(self, rng: &mut Rng) -> Self {
         Self(self.0.saturating_add(1), std::array::from_fn(|_| rng.u8(..)))
+    }
+
+    /// The leap is of a random length, so that two doubted disks do not land side by side.
+    fn leapt(self) -> Self {
+        Self(self.0.saturating_add(LEAP + u32::from(self.1[0])), self.1)
     }
 
     fn tagged_by(self, signer: &Signer, seat: MemberId) -> Self {
@@ -133,9 +142,32 @@ impl Message {
 }
 
 impl Group {
+    /// Whether nothing speaks against its disk but that a doubted twin has taken its seat.
+    pub fn is_only_unseated(&self) -> bool {
+        self.unseated_at().is_some()
+    }
+
+    fn unseated_at(&self) -> Option<Tip> {
+        if let Phase::Unconfirmed(confirmation) = &self.phase { confirmation.unseated_at } else { None }
+    }
+
+    /// For a replica that has just been read from disk.
+    pub(crate) fn resume_unseated(&mut self, doubt: Doubt, at: Tip) {
+        self.doubt_disk(doubt);
+        if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+            confirmation.unseated_at = Some(at);
+        }
+    }
+
     pub(super) fn begin_incarnation(&mut self) {
         let next = self.incarnations.of(self.me).next(&mut self.rng).tagged_by(&self.signer, self.me);
         self.incarnations.set(self.me, next, Stage::Begun);
+    }
+
+    /// For a doubted member that has no answers to its incarnation yet.
+    pub(super) fn leap_ahead(&mut self) {
+        let ahead = self.incarnations.of(self.me).leapt().tagged_by(&self.signer, self.me);
+        self.incarnations.set(self.me, ahead, Stage::Begun);
     }
 
     /// Whether no disk of ours can have begun it. Believing a liar who told every voter of one would leave none to confirm the others.
@@ -208,7 +240,15 @@ impl Group {
     fn on_superseded(&mut self, now: Time, stage: Stage) {
         let is_alone = self.configs().iter().all(|config| config.has_only(self.me));
         if is_alone && (stage == Stage::Refuted || self.overrules_hearsay()) {
-            return self.begin_incarnation();
+            if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+                // A log that it has yet to fetch may give them votes, and they have not recorded the new incarnation.
+                confirmation.answers.iter_mut().for_each(|answer| answer.is_witness = false);
+            }
+            self.begin_incarnation();
+            if self.doubt() > Some(Doubt::Unproven) {
+                self.leap_ahead();
+            }
+            return;
         }
         let before = self.doubt();
         // A replica that is in doubt already expects this. One that has taken part since its start has a twin.
@@ -216,11 +256,11 @@ impl Group {
             self.refutations.push(Refutation::Incarnation);
         }
         let is_pair = self.configs().iter().all(|it| it.depends_on(self.me) && it.demoted().is_none());
-        let unseated_at = match &self.phase {
-            Phase::Unconfirmed(confirmation) => confirmation.unseated_at,
-            _ => (is_pair && !self.awaits_poll).then(|| self.tip()),
-        };
+        // It goes on only after a poll, so one that has just started is excused nothing.
+        let is_blameless = before <= Some(Doubt::Unproven);
+        let unseated_at = self.unseated_at().or((is_pair && is_blameless).then(|| self.tip()));
         self.unconfirm(now);
+        self.leap_ahead();
         if let Phase::Unconfirmed(confirmation) = &mut self.phase {
             confirmation.unseated_at = unseated_at.filter(|_| stage == Stage::Refuted);
             confirmation.doubt = before.unwrap_or(Doubt::Contested).max(Doubt::Contested);

@@ -13,6 +13,9 @@
 //! That holds only if the others remember. One whose own disk is known to be a copy gives its log, but is no *witness*
 //! until it has been confirmed itself.
 //!
+//! One that has merely rebooted is a witness, or no group would come back from a power cut. Where so many have that they may all
+//! have forgotten an entry, the voters that are in reach get a [last call](last_call).
+//!
 //! A bare majority has too few others for that. There the disk's owner may give their word that it is no old copy, and the
 //! member then counts itself among those who have answered. A true word is as good as a mark, and nothing can check it.
 //!
@@ -30,12 +33,15 @@
 //! is still the later. If a poll then finds nothing beyond that log, it counts itself. If one does, the mark is lost.
 //!
 //! One of two voters that a doubted twin unseats goes on if the other has logged nothing since, for then the twin has saved nothing.
+//! A doubted disk's incarnation *leaps* ahead, so that an original which has only rebooted is sure to hear of it.
+//! A change that would leave a member the only voter is dropped if the other confirms the member without it, since a twin may have it too.
 //!
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
 mod answers;
 mod hearsay;
 mod incarnations;
+mod last_call;
 mod pacing;
 mod withholding;
 
@@ -45,6 +51,7 @@ use wire::{Index, MemberId, PeerId, Time};
 use self::answers::Answer;
 pub use self::hearsay::Refutation;
 pub(crate) use self::incarnations::{Incarnations, PlacedIncarnation};
+use self::last_call::LastCall;
 pub(crate) use self::pacing::NewsDebts;
 use crate::group::Phase;
 use crate::log::Tip;
@@ -57,6 +64,7 @@ pub(crate) struct Confirmation {
     pub wake: Time,
     answers: Vec<Answer>,
     has_asked: bool,
+    last_call: LastCall,
     /// Whose log we have asked for, and until when.
     fetching: Option<(MemberId, Time)>,
     doubt: Doubt,
@@ -151,6 +159,7 @@ impl Group {
             wake: now,
             answers: Vec::new(),
             has_asked: false,
+            last_call: LastCall::default(),
             fetching: None,
             doubt: Doubt::Unproven,
             has_word: false,
@@ -183,6 +192,7 @@ impl Group {
     /// Takes evidence against the disk. Unless it is hearsay, it stands until the member is confirmed.
     pub fn doubt_disk(&mut self, doubt: Doubt) {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        let is_first_doubt = confirmation.doubt == Doubt::Unproven && doubt > Doubt::Unproven;
         confirmation.doubt = confirmation.doubt.max(doubt);
         confirmation.unseated_at.take_if(|_| doubt > Doubt::Unproven);
         if doubt > Doubt::Unproven && confirmation.mark.take().is_some() {
@@ -190,6 +200,9 @@ impl Group {
             confirmation.answers.clear();
             confirmation.hurry();
             self.begin_incarnation();
+            self.leap_ahead();
+        } else if is_first_doubt && !confirmation.has_asked && confirmation.answers.is_empty() {
+            self.leap_ahead();
         }
     }
 
@@ -277,7 +290,10 @@ impl Group {
     pub(crate) fn repute(&self) -> Repute {
         match &self.phase {
             Phase::Unconfirmed(confirmation) if confirmation.mark.is_some() => Repute::CatchingUp,
-            _ => self.doubt().map_or(Repute::Confirmed, Repute::Unconfirmed),
+            Phase::Unconfirmed(it) => {
+                it.unseated_at.map_or(Repute::Unconfirmed(it.doubt), |at| Repute::Unseated(it.doubt, at))
+            }
+            _ => Repute::Confirmed,
         }
     }
 }

@@ -601,3 +601,16 @@ fn the_others_keep_what_was_saved_and_go_on_without_that_laggard() {
         assert_eq!(["saved", "later", "forged"].map(|it| has_committed(&crew, name, it)), [true, true, false]);
     }
 }
+
+/// Bug 1011. The `raft` crate panics at a winner whose log is not on disk.
+#[test]
+fn a_ballot_that_was_not_asked_for_does_not_end_a_candidate_among_three() {
+    let mut crew = Crew::of("ABE");
+    let (epoch, last) = (crew.group('B').epoch(), crew.propose('A', "under way"));
+    crew.hand_over('A', 'B');
+    crew.until("B stands", |crew| crew.group('B').epoch() > epoch);
+    let on_disk = crew.homes[&'B'].stored().unwrap().snapshot.end().1;
+    assert!(Some(on_disk) < last, "the scene is not set");
+    tell(&mut crew, "B", epoch.next().0, Lie::Ballot);
+    crew.assert_agreed("AB");
+}

@@ -527,6 +527,24 @@ fn nor_do_two_old_disks_that_seem_only_to_have_rebooted() {
 }
 
 #[test]
+#[should_panic(expected = "known issue K6: they do not wait for the voter who knows better")]
+fn nor_two_of_five_while_the_third_who_has_saved_something_is_away() {
+    let mut crew = Crew::of("ABCDE");
+    let backups = ['A', 'B'].map(|name| (name, crew.backup(name)));
+    crew.crash("CD");
+    crew.save("ABE", "saved");
+    crew.crash("ABE");
+    crew.deceived = true;
+    backups.into_iter().for_each(|(name, backup)| crew.restore(name, backup));
+    crew.restart("CD");
+    crew.run_for(A_WHILE);
+    assert!(
+        "ABCD".chars().all(|name| crew.role(name) != Role::Coordinator),
+        "known issue K6: they do not wait for the voter who knows better"
+    );
+}
+
+#[test]
 fn no_word_lets_two_old_disks_go_on() {
     let mut crew = Crew::of("ABC");
     crew.crash("AB");

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use driftmoor_group::Role;
+use driftmoor_group::{Group, Role};
+use wire::Index;
 
 use crate::crew::Crew;
 
@@ -126,4 +127,39 @@ fn a_follower_that_catches_up_into_a_batch_never_lacks_more_than_one_batch() {
             assert!(lacks <= 8, "it lacks {lacks}, with {meanwhile} meanwhile and {n} after");
         }
     }
+}
+
+/// Those whose disks have something to write, and of them those who cannot put that off, once an entry has reached the followers.
+fn writers(crew: &mut Crew, propose: impl FnOnce(&mut Group) -> Option<Index>) -> (usize, usize) {
+    crew.hold(|letter| letter.from == 'A');
+    crew.with_group('A', propose).unwrap();
+    crew.run_for(Duration::from_micros(1));
+    let letters = crew.release();
+    letters.into_iter().for_each(|letter| crew.deliver(letter));
+    let writing = Vec::from_iter("ABCDEFGHI".chars().filter(|&it| !crew.home(it).writing.is_empty()));
+    (writing.len(), writing.iter().filter(|&&it| crew.group(it).is_waiting_for_disk()).count())
+}
+
+#[test]
+fn nobody_has_to_write_an_unhurried_entry_at_once_unless_another_follows() {
+    let (mut crew, _) = batching();
+    assert_eq!(writers(&mut crew, |group| group.propose_unhurried("tick".into())), (6, 0));
+    assert!(!crew.is_saved("tick"));
+    assert_eq!(writers(&mut crew, |group| group.propose("action".into())), (6, 6));
+    crew.until("both are saved", |crew| crew.is_saved("tick") && crew.is_saved("action"));
+}
+
+#[test]
+fn a_quiet_groups_batches_are_unhurried_between_races() {
+    let (mut crew, _) = batching();
+    crew.with_group('A', |group| group.expect_entries_every(Duration::from_secs(2)));
+    let mut races = 0;
+    for _ in 0..30 {
+        let (writing, hurried) = writers(&mut crew, |group| group.propose("action".into()));
+        assert!([(6, 6), (9, 6), (9, 9)].contains(&(writing, hurried)), "{writing} write, {hurried} at once");
+        races += usize::from(hurried == 9);
+        crew.run_for(Duration::from_secs(1));
+        assert!(FOLLOWERS.chars().all(|it| crew.group('A').last_index().0 - crew.group(it).last_index().0 < 8));
+    }
+    assert!((2..=3).contains(&races), "{races} races");
 }

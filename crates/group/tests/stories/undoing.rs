@@ -105,3 +105,22 @@ fn two_of_three_go_on_though_the_coordinator_crashed_as_they_demoted_one_of_them
     let goes_on = crew.comes_to(|crew| "AC".chars().any(|it| crew.group(it).can_change()));
     assert!(goes_on, "known issue K28: a change that leaves two voters loses its undo");
 }
+
+#[test]
+#[should_panic(expected = "known issue 573")]
+fn two_of_three_go_on_though_the_coordinator_crashed_as_a_pair_promoted_the_third() {
+    let mut crew = crew_of("AB");
+    crew.hold(|letter| letter.to == 'A');
+    crew.log('A', Change::Promote(seat('Z')));
+    crew.run_for(Duration::from_millis(50));
+    // It commits the change, and the news of that never leaves.
+    crew.hold(|letter| letter.from == 'A');
+    std::mem::take(&mut crew.held).into_iter().for_each(|it| crew.deliver(it));
+    crew.until("it has applied the change", |crew| crew.voters('A') == "ABZ");
+    crew.crash("A");
+    let goes_on = crew.comes_to(|crew| "BZ".chars().any(|it| crew.group(it).can_change()));
+    crew.release();
+    crew.restart("A");
+    crew.assert_agreed("ABZ");
+    assert!(goes_on, "known issue 573: the cell waits for its coordinator");
+}

@@ -1,6 +1,7 @@
 //! `driftmoor-lab`: stands in for 40,000 players, and checks every promise.
 
 mod allocator;
+mod drill;
 mod durability;
 mod gate;
 mod live;
@@ -56,6 +57,8 @@ enum Command {
     },
     /// Run a scenario with one real `driftmoor` process for each peer, behind emulated home links
     Live(live::Live),
+    /// Back a large world of real processes up under play, lose it, restore it, and measure each step
+    Drill(drill::Drill),
     /// Try small worlds and faults drawn at random, and demand the promises and recovery of each
     Swarm(swarm::Swarm),
     /// Simulate every scenario at a small size. Fail on a violation, or on a line that has got worse since the last kept result
@@ -88,6 +91,7 @@ fn run(command: Command) -> anyhow::Result<bool> {
             simulate(&play, record, breakdown, Options { seek, model_quic, real_signatures, ..Options::default() })?
         }
         Command::Live(live) => return live.run(),
+        Command::Drill(drill) => return drill.run(),
         Command::Swarm(swarm) => return swarm.run(),
         Command::Gate(gate) => return gate.run(),
         Command::Durability(durability) => return durability.run(),

@@ -36,6 +36,22 @@ churn.median_session = "never"
 event = [{ at = "0s", kind = "login", share = 1, over = "3s" }]
 "#;
 
+/// Each of the two doors vanishes in turn.
+const DOORS: &str = r#"
+warmup = "6s"
+duration = "24s"
+settle = "25s"
+world = { cells_per_peer = 1, cell_kb = 20 }
+peers = { online = 16, doors = 0.1, nat = [[0.4, "open"], [0.3, "symmetric"], [0.3, "blocked"]] }
+players.visitors = 0.3
+churn.median_session = "never"
+event = [
+  { at = "1s", kind = "crash", who = { of = "doors", count = 1 }, for = "6s" },
+  { at = "2s", kind = "login", share = 0.3, over = "1s" },
+  { at = "12s", kind = "pause", who = { of = "doors", count = 1 }, for = "6s" },
+]
+"#;
+
 fn live(dir: &Path, scenario: &str) -> Command {
     fs::write(dir.join("scenario.toml"), scenario).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_driftmoor-lab"));
@@ -60,6 +76,18 @@ fn peers_running(dir: &Path) -> usize {
         fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| fs::read(entry.path().join("cmdline")).ok());
     let lines = lines.map(|line| String::from_utf8_lossy(&line).into_owned());
     lines.filter(|line| line.contains("--marks") && line.contains(dir.to_str().unwrap())).count()
+}
+
+#[test]
+fn visitors_and_peers_without_udp_play_through_real_doors_on_emulated_lines() {
+    let dir = tempfile::tempdir().unwrap();
+    let report = play(dir.path(), DOORS);
+    for name in ["visitor_seen_ms.count", "blocked_seen_ms.count", "door_switch_ms.count"] {
+        assert!(report.figure(name).unwrap() > 0.0, "{name}");
+    }
+    // Nothing told the pages, so they had to wait.
+    assert!(report.figure("door_switch_ms.max").is_none_or(|longest| longest > 1000.0));
+    assert_eq!((files_left(dir.path()), peers_running(dir.path())), (0, 0));
 }
 
 #[test]

@@ -21,6 +21,7 @@ fn loan(until: u32) -> (Identity, Loan) {
 /// The first part is the memory. Each other is a message, or else the answer to all that the page has been asked.
 pub fn run(input: &[u8]) {
     let (mut parts, world, (key, loan)) = (tape::parts(input), peers::world(), loan(UNTIL));
+    let memory = parts.next().unwrap_or_default();
     let boot = Boot {
         game: &rules::Driftmoor,
         identity: key.borrowing(IDENTITIES[0].id(), world.id(), loan).expect("the loan is sound"),
@@ -30,13 +31,13 @@ pub fn run(input: &[u8]) {
         origin: Origin::Return,
         date: Duration::ZERO,
         entropy: 1,
-        records: peer::visitors_records(parts.next().unwrap_or_default()),
+        records: peer::visitors_records(memory),
         chunks: Vec::new(),
         guard: Default::default(),
         planted: Default::default(),
     };
     let Ok(mut peer) = Peer::boot(Time(0), boot) else { return };
-    peer.enter_by(contact(1), contact(1), input.last().map_or(0, |&byte| u32::from_le_bytes([byte; 4])));
+    peer.enter_by(contact(1), contact(1), input.last().map_or(0, |&byte| u32::from_le_bytes([byte; 4])), memory);
     peer.handle(Time(0), Input::ClientCame(PAGE));
     let mut effects = Vec::new();
     for (part, step) in parts.zip(1..) {

@@ -41,6 +41,7 @@ pub struct Target {
 pub const TARGETS: &[Target] = &[
     Target { name: "datagram", run: sessions::datagram, seeds: sessions::datagrams, max_len: 1500 },
     Target { name: "items", run: sessions::items, seeds: sessions::item_seeds, max_len: 1400 },
+    Target { name: "exchange", run: sessions::exchange, seeds: sessions::exchanges, max_len: 2048 },
     Target { name: "stream", run: sessions::stream, seeds: sessions::streams, max_len: 1024 },
     Target { name: "link", run: links::run, seeds: links::seeds, max_len: 4096 },
     Target { name: "message", run: decoders::message, seeds: peers::messages, max_len: 2048 },

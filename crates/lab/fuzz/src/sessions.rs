@@ -1,13 +1,13 @@
-//! Targets for what arrives at the socket, and for what an invited peer can put inside a session.
+//! Targets for what arrives at the socket, and for what an invited peer can put inside a session or an exchange.
 
 use std::cell::RefCell;
 use std::time::Duration;
 
-use link::{Care, Class, Links, Output, hostile};
-use wire::{Blob, Bytes, Rng, Time};
+use link::{Care, Class, Links, Output, Vitals, hostile};
+use wire::{Blob, Bytes, RendezvousPeer, Rng, Time};
 
 use crate::peers;
-use crate::tape::{IDENTITIES, contact};
+use crate::tape::{self, IDENTITIES, contact};
 
 const LISTENER: usize = 0;
 const FRIEND: usize = 1;
@@ -110,6 +110,54 @@ pub fn item_seeds() -> Vec<Vec<u8>> {
     seeds.into_iter().map(Vec::from).collect()
 }
 
+/// The contents of each datagram of one exchange, which the listener answers. No message may come of it in another's name.
+pub fn exchange(input: &[u8]) {
+    thread_local!(static TRIO: RefCell<Trio> = RefCell::new(Trio::new()));
+    TRIO.with_borrow_mut(|trio| {
+        // One address may open ten a second.
+        trio.now += Duration::from_millis(100);
+        for (n, contents) in tape::parts(input).enumerate() {
+            let Some(forged) = trio.links[FRIEND].forge_briefly(trio.now, &contact(LISTENER), n == 0, contents) else {
+                return;
+            };
+            let listener = &mut trio.links[LISTENER];
+            listener.receive(trio.now, contact(FRIEND).addr, &forged);
+            while let Some(output) = listener.poll() {
+                match output {
+                    Output::Question { from, asked, head } => {
+                        assert_eq!(from.id, contact(FRIEND).id);
+                        listener.answer(trio.now, (&from, asked), Class::Event, head.repeat(3).into());
+                    }
+                    Output::Message { from, .. } => assert_eq!(from.id, contact(FRIEND).id),
+                    _ => {}
+                }
+            }
+            trio.step(|_| None);
+        }
+    });
+}
+
+/// Questions, spares, an introduction, and a message in pieces that come in order, out of order and twice.
+pub fn exchanges() -> Vec<Vec<u8>> {
+    let (head, long) = (Bytes::from("hello"), Bytes::from(vec![7; 300]));
+    let introduction = (Some(contact(STRANGER).addr), Some(RendezvousPeer::from(contact(THIRD))), Vitals::default());
+    let contents = |is_fresh: bool, taken: u8, first: u8, pieces: &[(&Bytes, bool)], spares: &[&Bytes]| {
+        let (echo, introduction) = (is_fresh.then_some([0_u8; 8]), (!is_fresh).then_some(introduction));
+        wire::encode(&(echo, taken, true, introduction, first, pieces, spares))
+    };
+    let (question, spare) = (contents(false, 0, 0, &[(&head, true)], &[]), contents(false, 0, 0, &[], &[&head]));
+    let long_question = contents(false, 0, 0, &[(&long, true)], &[]);
+    let (start, end) = (contents(true, 1, 1, &[(&long, false)], &[]), contents(true, 1, 2, &[(&head, true)], &[&head]));
+    let talks: [&[&Bytes]; 5] = [
+        &[&spare],
+        &[&question, &question],
+        &[&question, &start, &end],
+        &[&question, &end, &start, &start],
+        &[&long_question, &long_question, &start, &end],
+    ];
+    talks.iter().map(|talk| Vec::from_iter(talk.iter().map(|it| &it[..])).join(tape::NEXT)).collect()
+}
+
 /// What comes out of a QUIC stream. It means the same however it is cut up, and can be sent on.
 pub fn stream(input: &[u8]) {
     let packets = hostile::read_stream([input]);
@@ -119,4 +167,16 @@ pub fn stream(input: &[u8]) {
 
 pub fn streams() -> Vec<Vec<u8>> {
     peers::packets().chunks(3).take(50).map(hostile::write_stream).collect()
+}
+
+#[test]
+fn each_seed_of_an_exchange_opens_one_and_is_heard() {
+    for seed in exchanges() {
+        let mut trio = Trio::new();
+        let mut parts = tape::parts(&seed);
+        let opening = trio.links[FRIEND].forge_briefly(trio.now, &contact(LISTENER), true, parts.next().unwrap());
+        trio.links[LISTENER].receive(trio.now, contact(FRIEND).addr, &opening.unwrap());
+        assert!(std::iter::from_fn(|| trio.links[LISTENER].poll()).any(|it| matches!(it, Output::Question { .. })));
+        assert!(parts.all(|it| trio.links[FRIEND].forge_briefly(trio.now, &contact(LISTENER), false, it).is_some()));
+    }
 }

@@ -42,7 +42,7 @@ pub enum Trip {
     Showing,
 }
 
-/// `docs/BREAKDOWN.md` says what each covers.
+/// The lab's `README.md` says what each covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {

@@ -1,4 +1,4 @@
-//! What real processes did with their time, and how each machine of a live run fared. `docs/LIVE.md` has the fields.
+//! What real processes did with their time, and how each machine of a live run fared. See `docs/TESTING.md`.
 
 use std::collections::BTreeMap;
 

@@ -97,8 +97,7 @@ fn inquiries(mut cells: Vec<CellId>, seed: u64, seeded: impl Fn(CellId) -> Vec<H
 /// Audits the cells through this machine's running peers.
 /// Each finding has the time at which it was asked for: it need not include what happened later.
 pub async fn audit(inquiries: Vec<Inquiry>, venue: Arc<Venue>) -> Vec<(Time, Happening)> {
-    let (clock, mut seats) = (venue.clock, venue.all_seats());
-    seats.retain(|seat| seat.is_running());
+    let (clock, mut seats) = (venue.clock, venue.running_peers());
     // The others may be unable to read what they are sent.
     let is_upgraded = |seat: &Arc<Seat>| venue.upgraded.read().contains(&seat.no);
     if seats.iter().any(is_upgraded) {

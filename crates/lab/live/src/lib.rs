@@ -16,6 +16,7 @@
 mod ask;
 mod clock;
 mod conductor;
+mod drill;
 mod machine;
 mod machines;
 pub mod net;
@@ -30,6 +31,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 pub use clock::Clock;
+pub use drill::Drill;
 use hdrhistogram::Histogram;
 use judge::{Judge, Machine};
 pub use machine::load::Processors;

@@ -16,7 +16,7 @@ use crate::ask::Inquiry;
 use crate::conductor::Conductor;
 use crate::machine::{Computer, Places, Scratch, load};
 use crate::net::{Network, Plan, Ports};
-use crate::seat::{PeerLog, Seat, Venue, launch};
+use crate::seat::{PeerLog, Seat, Venue, command, launch};
 use crate::{Clock, Ending, Options, ask, machines, seed, show};
 
 /// A process loads the shim before it does anything else, so this is only for a machine on its knees.
@@ -58,11 +58,8 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     }
     let lies = scenario.events.iter().any(|event| matches!(event.kind, stage::scenario::Kind::Lie { .. }));
     ensure!(!lies, "the real program cannot lie, so the event `lie` needs `sim`");
-    let mut nats =
-        scenario.peers.nat.iter().chain(scenario.peers.lines.iter().flat_map(|line| line.nat.iter().flatten()));
-    let needs_tcp =
-        scenario.peers.doors > 0.0 || nats.any(|&(share, nat)| share > 0.0 && nat == stage::scenario::Nat::Blocked);
-    ensure!(!needs_tcp, "the live network carries no TCP, so doors, visitors and `nat = \"blocked\"` need `sim`");
+    let doors = population.doors().count();
+    ensure!(doors <= Plan::MAX_DOORS, "a live run has addresses for {} doors, not {doors}; use `sim`", Plan::MAX_DOORS);
     let upgrades = scenario.events.iter().any(|event| matches!(event.kind, stage::scenario::Kind::Upgrade { .. }));
     for binary in [&options.binary].into_iter().chain(upgrades.then_some(&options.next_binary)) {
         ensure!(binary.is_file(), "there is no {}. Build it with `cargo build --release`", binary.display());
@@ -120,13 +117,16 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
         seats: Default::default(),
     });
     for (peer, computer, output) in held {
-        let seat = Seat::new(&venue, peer, computer);
+        let seat = Seat::new(&venue, peer, computer)?;
         seat.welcome(&venue, output)?;
         venue.seats.write().insert(peer, seat);
     }
     drop(latch);
 
     let mut conductor = Conductor::new(&venue, &scratch, judge);
+    if !is_back {
+        conductor.seat_first_visitors()?;
+    }
     let machine = match past.filter(|_| is_back) {
         // The others have audited its cells. What its players were told is all that it can add.
         Some(past) if clock.now() >= scenario.ends_at() => {
@@ -173,14 +173,14 @@ fn hold_first_peers(
     gate: &PipeReader,
 ) -> Result<Vec<(PeerNo, Computer, PipeReader)>> {
     let mut held = Vec::new();
-    for peer in population.seeded().filter(|peer| plan.is_here(*peer)) {
+    for peer in population.seeded().filter(|peer| plan.is_here(*peer) && !population.is_visitor(*peer)) {
         let places = Places::of(scratch, peer);
         if population.scenario().needs_old_disks() {
             places.back_up().with_context(|| format!("cannot keep a copy of {peer}'s folder"))?;
         }
         let mut computer = Computer::new(places, &Conditions::sound(&population.traits(peer)))?;
-        let output =
-            launch(&mut computer, &options.binary, None, population.is_always_on(peer), gate.try_clone()?.into())?;
+        let command = command(&options.binary, None, population, plan, peer);
+        let output = launch(&mut computer, command, gate.try_clone()?.into())?;
         held.push((peer, computer, output));
     }
     let launched = Instant::now();

@@ -62,7 +62,7 @@ pub fn most_processes(population: &Population, plan: &Plan) -> usize {
 }
 
 pub fn write_world(world: &StartingWorld, population: &Population, plan: &Plan, scratch: &Scratch) -> Result<()> {
-    let here: Vec<_> = population.first().filter(|peer| plan.is_here(*peer)).collect();
+    let here: Vec<_> = population.first().filter(|peer| plan.is_here(*peer) && !population.is_visitor(*peer)).collect();
     here.into_par_iter().try_for_each(|peer| {
         let (disk, places) = (world.disk(peer), Places::of(scratch, peer));
         let (identity, profile) = (population.identity(peer), profile(population, plan, peer, None));

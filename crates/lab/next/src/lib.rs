@@ -87,6 +87,10 @@ impl Game for Next {
         Driftmoor.letters(private)
     }
 
+    fn used_up(&self, event: &[u8]) -> Vec<Bytes> {
+        Driftmoor.used_up(event)
+    }
+
     fn homestead(&self, private: &[u8]) -> Option<CellId> {
         Driftmoor.homestead(private)
     }

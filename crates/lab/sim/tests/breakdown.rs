@@ -87,9 +87,9 @@ fn a_slow_disk_costs_its_sync_and_the_rest_of_the_one_before() {
 #[test]
 fn a_forwarder_costs_a_second_trip() {
     let run = Explained::of("peers.nat = [[0.3, 'open'], [0.7, 'symmetric']]");
-    run.expect("slowest_percent", "", "distance", 59.99..60.01);
-    run.expect("slowest_percent", "", "longer_path", 39.99..60.01);
-    run.expect("slowest_percent", "", "forwarder", 0.01..3.0);
+    run.expect("p99", "", "distance", 59.99..60.01);
+    run.expect("p99", "", "longer_path", 39.99..60.01);
+    run.expect("p99", "", "forwarder", 0.01..3.0);
     run.lacks(&["jitter", "loss"]);
 }
 

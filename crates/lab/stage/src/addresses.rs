@@ -39,7 +39,7 @@ impl Addresses {
     }
 
     /// Their numbers.
-    pub(crate) fn doors(&self) -> std::ops::Range<u32> {
+    pub fn doors(&self) -> std::ops::Range<u32> {
         self.first_door..self.first_door + self.doors.len() as u32
     }
 

@@ -11,6 +11,8 @@ use crate::{Continents, FOUNDER, Path, PeerNo, Place, Population, Scenario, Trai
 
 pub(crate) const LAST_MILE_MS: f64 = 2.0;
 const CORES: f64 = 2.0;
+/// As many as a real door takes on those cores.
+pub const VISITORS_A_DOOR: usize = 500;
 const LEAST_ON_A_CONTINENT: usize = 2;
 
 /// The region of each door.
@@ -55,8 +57,9 @@ impl Population {
         Door { peer: contact.into(), url: self.door_url(door), is_trusted: true }
     }
 
+    /// Only the lab can find that host.
     pub fn door_url(&self, door: PeerNo) -> wire::DoorUrl {
-        format!("{door}.example.org").parse().expect("it is a name")
+        format!("http://{door}.invalid").parse().expect("it is a name")
     }
 
     /// Those of a door in the place of that home.

@@ -19,6 +19,7 @@ mod majority;
 mod moderation;
 mod open_peer;
 mod orders;
+mod panics;
 mod shrink;
 mod shut_out;
 mod successor;

@@ -4,11 +4,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use api::{Cause, Reply, Status, Trouble, Waiting};
+use api::{Alarm, Cause, Reply, Status, Trouble, Waiting};
+use peer::stored;
 use sim::Sim;
-use stage::scenario::DiskFate;
+use stage::scenario::{DiskFate, Kind};
 use stage::{PeerNo, dice};
 use wire::{Rng, Time};
+
+use crate::waiver::cells;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// As promised.
@@ -99,9 +102,23 @@ pub(crate) fn complaint(sim: &Sim, peers: &[PeerNo]) -> Option<String> {
         let Status { waiting, restored, disk_stalled, mut alarms, .. } = status(sim, peer);
         // A fault may have damaged the only copy.
         alarms.retain(|alarm| alarm.trouble != Trouble::ChunkLost);
+        alarms.retain(|alarm| !tells_of_a_forgery(sim, peer, alarm));
         (!waiting.is_empty() || restored.is_some() || disk_stalled || !alarms.is_empty())
             .then(|| format!("in a sound world {peer} reports {waiting:?}, {restored:?}, {disk_stalled}, {alarms:?}"))
     })
+}
+
+/// A liar who coordinates a few voters can log an arrival that nobody sent, and the source's next true one then raises the alarm.
+fn tells_of_a_forgery(sim: &Sim, peer: PeerNo, alarm: &Alarm) -> bool {
+    if (alarm.trouble, alarm.with) != (Trouble::Forked, None) {
+        return false;
+    }
+    let committed = |shelf: &Vec<_>| stored::audit(&next::Next, sim.population().world(), shelf).map(|it| it.0);
+    let source = sim.peers().map(|it| sim.shelf(it, alarm.cell)).max_by_key(committed).unwrap_or_default();
+    let is_forged =
+        |cell| stored::has_forged_arrival(&next::Next, sim.population().world(), &sim.shelf(peer, cell), &source);
+    let had_a_liar = sim.population().scenario().events.iter().any(|it| matches!(it.kind, Kind::Lie { .. }));
+    had_a_liar && cells(sim).filter(|&cell| sim.voters(cell).len() <= 3).any(is_forged)
 }
 
 /// The same, once there has been time to tidy up.

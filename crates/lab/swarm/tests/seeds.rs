@@ -63,6 +63,14 @@ fn worlds_that_are_moderated_among_their_faults_keep_their_promises_and_agree_on
     assert!(findings.failures.is_empty(), "{:?}", findings.failures);
 }
 
+/// Known issue 1073.
+#[test]
+#[should_panic(expected = "cell 0 has only 1 voters that run with its data")]
+fn a_pair_recovers_though_one_vanished_as_the_others_quit() {
+    let findings = swarm([11_093_000_004].into_iter(), Planted::default(), |_| ControlFlow::Continue(()));
+    assert!(findings.failures.is_empty(), "{:?}", findings.failures);
+}
+
 /// So many large worlds and so many small ones, from the start of the range that begins at `first`.
 fn first_seeds(first: u64, large: u64, small: u64) -> impl Iterator<Item = u64> {
     (1..=large).chain(SMALL_WORLDS..SMALL_WORLDS + small).map(move |seed| first + seed)
@@ -80,8 +88,6 @@ fn assert_all_pass(twist: Twist, large: u64, small: u64) {
 
 /// Known issue 534, which shows only with some timings.
 const FORKED_BY_A_FOLLOWER: u64 = LIARS + 9;
-/// Known issue 737.
-const FALSELY_ALARMED: u64 = SMALL_WORLDS + LIARS + 23;
 
 /// That a few of the others stay broken is a known issue, which `needed_liars` shows.
 #[test]
@@ -89,11 +95,16 @@ fn worlds_with_a_liar_keep_their_promises_and_recover_unless_it_lied_among_under
     let Findings { failures, misled, .. } = first_worlds(LIARS, 12, 30);
     let is_known = |(seed, failure): (_, &Failure)| match failure {
         Failure::NoRecovery(_) => misled.contains(seed),
-        Failure::Untruth(what) => *seed == FALSELY_ALARMED && what.contains("trouble: Forked"),
         other => *seed == FORKED_BY_A_FOLLOWER && other.name() == "diverged",
     };
-    assert!(failures.iter().all(is_known) && failures.len() <= 6, "{failures:?}");
+    assert!(failures.iter().all(is_known), "{failures:?}");
     assert!(misled.range(..SMALL_WORLDS).count() <= 6, "too few are judged in full: {misled:?}");
+}
+
+#[test]
+fn few_small_worlds_stay_broken_though_it_did() {
+    let failures = first_worlds(LIARS, 0, 30).failures;
+    assert!(failures.len() <= 6, "{failures:?}");
 }
 
 #[test]
@@ -162,6 +173,25 @@ fn rushes_among_strangers_keep_the_promises() {
 }
 
 #[test]
+fn rules_that_panic_at_some_peers_lose_nothing_even_while_cells_thaw() {
+    let seeds = (SMALL_WORLDS..SMALL_WORLDS + 20).chain(THAWS..THAWS + 4).map(|seed| Twist::Panics.on(seed));
+    let failures = swarm(seeds, Planted::default(), |_| ControlFlow::Continue(())).failures;
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// Bug 800.
+#[test]
+#[cfg(debug_assertions)]
+fn a_group_changes_again_once_its_halted_voters_are_back_under_the_same_coordinator() {
+    recovers(&draw(Twist::BusyCuts.on(SMALL_WORLDS + 83_000_114)));
+}
+
+#[test]
+fn a_backup_is_one_state_though_friends_quit_or_reboot_during_it() {
+    assert_all_pass(Twist::BusyCuts, 2, 20);
+}
+
+#[test]
 fn every_scenario_that_once_failed_passes() {
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed")).unwrap();
     let failures = Mutex::new(Vec::new());
@@ -196,6 +226,28 @@ fn the_swarm_finds_planted_bugs() {
             if findings.failures.values().any(caught) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         assert!(findings.failures.values().any(caught), "{bug:?} went unnoticed");
+    }
+}
+
+/// Neither can show in a plain seed.
+#[test]
+#[cfg(debug_assertions)]
+fn its_twists_find_bugs_planted_in_halts_and_cuts() {
+    use wire::Bug;
+
+    let is_a_loss = |failure: &Failure| match failure {
+        Failure::NoRecovery(why) => why.contains("has only 0 voters that run with its data"),
+        other => matches!(other, Failure::Violation(_)),
+    };
+    for (bug, first) in [
+        (Bug::EraseHaltedLog, Twist::Panics.on(SMALL_WORLDS)),
+        (Bug::IgnoreCutOfImports, Twist::BusyCuts.on(SMALL_WORLDS)),
+    ] {
+        let is_caught = |findings: &Findings| findings.failures.values().any(is_a_loss);
+        let findings = swarm(first..first + 30, Planted::with(bug), |findings| {
+            if is_caught(findings) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        assert!(is_caught(&findings), "{bug:?} went unnoticed: {:?}", findings.failures);
     }
 }
 

@@ -1,6 +1,6 @@
-//! For tests and fuzzers: what an invited peer with altered code could put inside a session.
+//! For tests and fuzzers: what an invited peer with altered code could put inside a session or an exchange.
 
-use wire::{Packet, PeerId, Time};
+use wire::{Contact, Packet, PeerId, Time};
 
 use super::stream::{self, Reader};
 use crate::{Class, Links};
@@ -11,6 +11,11 @@ impl Links {
         let id = *self.transport.peers.get(&peer)?.last()?;
         let session = self.transport.session(id);
         (session.is_open() && !items.is_empty()).then(|| session.datagram(now, true, items, &[]))
+    }
+
+    /// The same for the encoded `contents` of an exchange, which this datagram `opens` or goes on with.
+    pub fn forge_briefly(&mut self, now: Time, to: &Contact, opens: bool, contents: &[u8]) -> Option<Vec<u8>> {
+        self.transport.forge_in_an_exchange(now, to, opens, contents)
     }
 }
 

@@ -58,7 +58,7 @@ use datagram::{Datagram, Item, Purpose, SessionId};
 pub use datagram::{Echo, Stamp};
 use dialling::Dialling;
 use exchanges::Exchanges;
-pub use exchanges::{Asked, Errand, Introduction, News};
+pub use exchanges::{Asked, Errand, Failure, Introduction, News};
 use fragments::{Fragment, Reassembly};
 use handshake::Credentials;
 pub use meter::{Meter, kbit};
@@ -147,6 +147,8 @@ pub struct Transport {
     pub dialling: Dialling,
     /// The home's router has a queue, by what the links have measured.
     pub fills_its_router: bool,
+    /// Datagrams that leave together may well be lost together.
+    pub spaces_copies: bool,
     pub exchanges: Exchanges,
     /// Its family is dialled first.
     pub own_addr: Option<SocketAddr>,
@@ -206,6 +208,7 @@ impl Transport {
             dialling: Dialling::new(),
             exchanges: Exchanges::default(),
             fills_its_router: false,
+            spaces_copies: true,
             own_addr: None,
             doors: Default::default(),
             loans: loans::Loans::new(world),
@@ -320,12 +323,7 @@ impl Transport {
         }
         self.begin_due_dials(now);
         self.tick_exchanges(now);
-        while let Some((_, id, class, copy)) = self.copies.pop_front_if(|(at, ..)| *at <= now) {
-            let has_room = self.scheduler.wait(now, Class::Lookup).is_zero() && !self.dialling.is_congested(now);
-            if has_room && self.sessions.contains_key(&id) {
-                self.queue_item(now, id, class, &copy);
-            }
-        }
+        self.queue_copies(now, now);
         if self.sweep_at <= now {
             // One that only forwards is never dialled, so nothing else would notice that it is spent.
             let is_spent = |session: &Session| matches!(&session.stage, Stage::Open(cipher) if cipher.is_spent());

@@ -31,6 +31,8 @@ const LEFT_BY_RELIEF: u32 = 4;
 const ENTRIES_BESIDE_RELIEF: Duration = Duration::from_millis(150);
 /// Copies for a cell in danger may go so many percent faster than others, which takes them from 70% of the line to 84%.
 const RESCUE_PERCENT: u32 = 20;
+/// How much fuller the router may get in a turn that has to send the commits.
+const LAST_TURN: Duration = Duration::from_millis(100);
 /// Copies make way for a burst of other traffic for no longer than this.
 const LONGEST_DEBT: Duration = Duration::from_secs(1);
 
@@ -48,6 +50,8 @@ pub struct Scheduler<T> {
     budget: Bucket,
     /// Until then only votes leave.
     draining_until: Time,
+    /// At this time, votes and commits may fill the router for [`LAST_TURN`] more.
+    last_turn: Option<Time>,
     /// How many of the next turns in the views' lane are for such an image.
     hurried: usize,
     /// Drains at that image's share. A turn comes only between two datagrams, so a mere pause after each could give it no more than half.
@@ -71,7 +75,8 @@ impl<T> Scheduler<T> {
         let lanes =
             std::array::from_fn(|_| Lane { turns: VecDeque::new(), bytes: 0, since: Time(0), taken: MTU.into() });
         let (router, budget, relief) = Default::default();
-        Self { pace, router, budget, draining_until: Time(0), hurried: 0, relief, lanes, serving: Class::Vote }
+        let (draining_until, last_turn) = (Time(0), None);
+        Self { pace, router, budget, draining_until, last_turn, hurried: 0, relief, lanes, serving: Class::Vote }
     }
 
     /// The front is for one that is in the middle of a message, or that holds up something more urgent.
@@ -109,7 +114,7 @@ impl<T> Scheduler<T> {
     pub fn next(&mut self, now: Time) -> Option<(Class, T)> {
         let waiting = Class::ALL.into_iter().filter(|&class| self.turns(class) > 0);
         let starved = waiting.clone().find(|&class| self.trickles_at(class) <= now);
-        let class = starved.or_else(|| waiting.clone().find(|&class| self.opens_at(class, Duration::ZERO) <= now))?;
+        let class = starved.or_else(|| waiting.clone().find(|&class| self.is_open(now, class)))?;
         if let Some(kbit) = self.trickle_kbit(class).filter(|_| self.is_hurried(class)) {
             self.relief.pour(now, time_to_send(MTU.into(), kbit), 2 * time_to_send(MTU.into(), kbit));
             self.hurried -= 1;
@@ -130,6 +135,11 @@ impl<T> Scheduler<T> {
     pub fn next_wake(&self) -> Time {
         let waiting = Class::ALL.into_iter().filter(|&class| self.turns(class) > 0);
         waiting.map(|class| self.opens_at(class, BATCH).min(self.trickles_at(class))).min().unwrap_or(Time::NEVER)
+    }
+
+    fn is_open(&self, now: Time, class: Class) -> bool {
+        let is_pressing = self.last_turn == Some(now) && class <= Class::Commit;
+        self.opens_at(class, Duration::ZERO) <= if is_pressing { now + LAST_TURN } else { now }
     }
 
     fn opens_at(&self, class: Class, margin: Duration) -> Time {
@@ -197,6 +207,11 @@ impl<T> Scheduler<T> {
         self.draining_until = now + level;
     }
 
+    /// The lanes' limits count on another turn within milliseconds. A starved peer's acknowledgments alone reach them in each of its few.
+    pub fn send_commits_now(&mut self, now: Time) {
+        self.last_turn = Some(now);
+    }
+
     /// How long a datagram sent now would wait in the router, if the pace is right and nobody else uses the line.
     pub fn router_level(&self, now: Time) -> Duration {
         self.router.level(now)
@@ -226,4 +241,33 @@ impl<T> Scheduler<T> {
 
 pub fn time_to_send(bytes: usize, kbit: u32) -> Duration {
     Duration::from_micros((bytes as u64 * 8000).div_ceil(kbit.max(1).into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The classes that get a turn at one moment, on a line of 8 Mbit/s, when acknowledgments worth 40 ms are ahead of an entry and an event.
+    fn served(is_last_turn: bool) -> Vec<Class> {
+        let (now, mut scheduler) = (Time(1_000_000), Scheduler::new(Pace { kbit: 8000, copying_kbit: 0 }));
+        for class in [Class::Vote; 400].into_iter().chain([Class::Commit, Class::Event]) {
+            scheduler.push(now, class, (), false);
+        }
+        if is_last_turn {
+            scheduler.send_commits_now(now);
+        }
+        let mut classes = Vec::new();
+        while let Some((class, ())) = scheduler.next(now) {
+            scheduler.charge(now, 100);
+            classes.push(class);
+        }
+        classes.dedup();
+        classes
+    }
+
+    #[test]
+    fn a_last_turn_sends_the_commits_behind_a_flood_of_acknowledgments_and_nothing_less_urgent() {
+        assert_eq!(served(false), [Class::Vote]);
+        assert_eq!(served(true), [Class::Vote, Class::Commit]);
+    }
 }

@@ -13,7 +13,7 @@ use super::tokens::Token;
 use super::{MAX_PATHS, Path, Source, Transport, Turn, quic};
 use crate::{Class, Traced};
 
-/// Long enough for a second copy to get a datagram of its own.
+/// Where a router is filling, a second copy keeps this far behind the first. Elsewhere it follows at once, which saves a wake-up at each end.
 const COPY_DELAY: Duration = Duration::from_millis(3);
 /// Handshakes answered in one flush. Each takes as long as a hundred packets, which would otherwise wait behind them all.
 pub const ANSWERS_AT_ONCE: usize = 16;
@@ -49,6 +49,24 @@ pub enum Reply {
 impl Transport {
     /// Makes every datagram that may leave now.
     pub fn flush(&mut self, now: Time) {
+        self.take_turns(now);
+        if !self.spaces_copies && !self.copies.is_empty() {
+            self.queue_copies(now, Time::NEVER);
+            self.take_turns(now);
+        }
+    }
+
+    /// Those second copies that are due `by` then.
+    pub(super) fn queue_copies(&mut self, now: Time, by: Time) {
+        while let Some((_, id, class, copy)) = self.copies.pop_front_if(|(at, ..)| *at <= by) {
+            let has_room = self.scheduler.wait(now, Class::Lookup).is_zero() && !self.dialling.is_congested(now);
+            if has_room && self.sessions.contains_key(&id) {
+                self.queue_item(now, id, class, &copy);
+            }
+        }
+    }
+
+    fn take_turns(&mut self, now: Time) {
         let mut answers = 0;
         while answers < ANSWERS_AT_ONCE
             && let Some((class, turn)) = self.scheduler.next(now)

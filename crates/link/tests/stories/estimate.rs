@@ -121,6 +121,47 @@ fn a_line_that_is_back_from_a_deep_sag_is_used_again_within_seconds() {
     }
 }
 
+/// Peer 0 copies to its only partner for a minute. In the first `stalls_s` seconds, the partner stalls for about `stall_ms` in
+/// every `period_ms`. Returns the share of the line that the copies have taken in the last twenty seconds.
+fn share_beside_stalls(seed: u64, is_idle: bool, (stall_ms, period_ms): (u64, u64), stalls_s: u32) -> f64 {
+    let mut net = Net::strangers(2, seed);
+    net.nodes[0].kbit = 20_000;
+    net.form(vec![0, 1]);
+    net.run(ms(20_000));
+    net.with(0, |links, now| links.set_idle(now, is_idle));
+    for step in 0..600 {
+        if step == 400 {
+            net.forget();
+        }
+        if net.nodes[0].links.backlog(Class::Repair) < 1 << 20 {
+            net.send(0, 1, Class::Repair, "chunk", stand_in(1 << 18));
+        }
+        if step < stalls_s * 10 && net.rng.u64(..period_ms) < 100 {
+            let stall = ms(net.rng.u64(stall_ms / 2..stall_ms * 3 / 2));
+            net.pause(1, stall);
+        }
+        net.run(ms(100));
+    }
+    net.nodes[0].share(ms(20_000))
+}
+
+#[test]
+fn an_idle_peers_copies_speed_up_again_once_its_only_partner_has_stopped_stalling() {
+    for stalls in [(40, 100), (150, 400)] {
+        for seed in 0..8 {
+            let share = share_beside_stalls(seed, true, stalls, 5);
+            assert!(share > 0.15, "{stalls:?}, seed {seed}: copies take {share} of the line");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 1021")]
+fn copies_keep_their_pace_while_the_only_partner_goes_on_stalling() {
+    let share = share_beside_stalls(0, false, (60, 300), 60);
+    assert!(share > 0.15, "known issue 1021: copies take {share} of the line");
+}
+
 #[test]
 fn beside_somebody_elses_upload_copies_trickle_and_afterwards_they_flow() {
     for queue in [200, 1000] {

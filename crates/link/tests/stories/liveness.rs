@@ -338,7 +338,6 @@ fn partners_agree_on_a_death_soon_after_the_first_of_them() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K79")]
 fn one_of_two_peers_notices_the_others_death_within_two_seconds_whenever_it_comes() {
     let noticed_after = |moment: u64| {
         let mut net = Net::settled(2, 7);
@@ -349,7 +348,7 @@ fn one_of_two_peers_notices_the_others_death_within_two_seconds_whenever_it_come
         net.reported(0, 1, Health::Down).unwrap() - died
     };
     let slowest = (0..16).map(noticed_after).max().unwrap();
-    assert!(slowest < ms(2000), "known issue K79: it took {slowest:?}");
+    assert!(slowest < ms(2000), "it took {slowest:?}");
 }
 
 #[test]

@@ -14,3 +14,4 @@ mod pace;
 mod routers;
 mod sessionless;
 mod uplink;
+mod wake_ups;

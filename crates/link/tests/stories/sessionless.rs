@@ -123,7 +123,7 @@ fn a_peer_whose_exchanges_all_fail_dials_at_once_for_a_while() {
     for asked in 1..9 {
         say(&mut net, (ASKER, asked), (Care::Reliable, Brief::Question { answer_len: 1000 }), text(9));
     }
-    let would_open = [1000, 31_000].map(|millis| {
+    let would_open = [1000, 2000].map(|millis| {
         net.run(ms(millis));
         net.nodes[ASKER].links.prefers_briefly(net.now, &net.nodes[9].contact, 9, true)
     });
@@ -203,5 +203,78 @@ fn a_peer_whose_call_is_expected_is_dialled_only_if_it_does_not_call() {
         }
         net.run(ms(if calls { 300 } else { 1000 }));
         assert_eq!((heads(&net, ASKER), net.nodes[ASKED].links.usage().dials), (vec![text(5)], u64::from(!calls)));
+    }
+}
+
+#[test]
+fn a_question_that_others_could_answer_is_dialled_only_if_nobody_answers() {
+    for has_an_answer in [true, false] {
+        let mut net = strangers(9, 800);
+        net.kill(THIRD);
+        let how = (Care::Repeated, Brief::Question { answer_len: 1000 });
+        if has_an_answer {
+            say(&mut net, (ASKER, ASKED), how, text(9));
+        }
+        say(&mut net, (ASKER, THIRD), how, text(9));
+        net.run(ms(1500));
+        let would_ask_again = net.nodes[ASKER].links.prefers_briefly(net.now, &net.nodes[THIRD].contact, 9, true);
+        assert_eq!((dials(&net) == 0, would_ask_again), (has_an_answer, has_an_answer));
+    }
+}
+
+#[test]
+fn a_peer_that_many_ask_dials_nobody_for_an_answer_that_was_lost() {
+    for (askers, dials_back) in [(1, true), (30, false)] {
+        let mut net = Net::strangers(31, 10);
+        net.nodes.iter_mut().for_each(|node| node.loss = 0.0);
+        let (host, asker) = (30, net.nodes[ASKER].contact);
+        state(&mut net, (ASKER, host), text(9));
+        net.run(ms(400));
+        net.kill(ASKER);
+        (1..askers).for_each(|n| state(&mut net, (n, host), text(9)));
+        net.with(host, |links, now| {
+            links.send_briefly(now, &asker, (Class::Event, Care::Reliable), Brief::Statement, text(500))
+        });
+        net.run(ms(1500));
+        assert_eq!(net.nodes[host].links.usage().dials > 0, dials_back);
+    }
+}
+
+#[test]
+fn a_peer_whose_line_is_full_of_entries_still_hears_strangers_at_once() {
+    let mut net = Net::strangers(33, 11);
+    net.nodes.iter_mut().for_each(|node| node.loss = 0.0);
+    net.with(ASKED, |links, now| links.set_max_kbit(now, Some(1000)));
+    net.form(vec![ASKED, THIRD]);
+    net.run(ms(3000));
+    (0..400).for_each(|_| net.send(ASKED, THIRD, Class::Commit, text(1000), Blob::default()));
+    net.run(ms(200));
+    let before = dials(&net);
+    (3..33).for_each(|n| state(&mut net, (n, ASKED), text(9)));
+    net.run(ms(250));
+    assert_eq!(heads(&net, ASKED).len(), 30);
+    net.run(ms(1500));
+    assert_eq!(dials(&net), before);
+}
+
+#[test]
+fn across_a_cut_a_go_between_carries_a_statement_without_a_handshake_and_a_call_without_a_scout() {
+    const PARTNER: usize = 3;
+    for is_call in [false, true] {
+        let mut net = Net::strangers(4, 12);
+        net.nodes.iter_mut().for_each(|node| node.loss = 0.0);
+        net.form(vec![ASKED, THIRD]);
+        net.form(vec![ASKER, PARTNER]);
+        net.run(ms(3000));
+        net.cut(ASKER, ASKED);
+        let (asked, third, before) = (net.id(ASKED), net.nodes[THIRD].contact, net.nodes[ASKED].links.usage().calls);
+        net.with(ASKER, |links, now| links.suggest_go_betweens(now, asked, &[third]));
+        match is_call {
+            true => net.send(ASKER, ASKED, Class::Event, text(900), Blob::default()),
+            false => state(&mut net, (ASKER, ASKED), text(900)),
+        }
+        net.run(ms(1500));
+        assert_eq!(heads(&net, ASKED), [text(900)]);
+        assert_eq!(net.nodes[ASKED].links.usage().calls - before, u64::from(is_call));
     }
 }

@@ -191,15 +191,17 @@ fn a_message_whose_news_also_goes_another_way_is_sent_twice_only_on_a_lossy_line
             let mut net = Net::settled(9, 4);
             net.nodes[0].loss = loss;
             net.run(ms(30_000));
-            let (to, before) = (net.nodes[1].contact, net.nodes[0].sent.len());
+            net.forget();
+            let to = net.nodes[1].contact;
             for _ in 0..200 {
-                net.with(0, |links, now| links.send_with(now, &to, Class::Event, care, "news".into(), Blob::default()));
+                let news = vec![7; 500].into();
+                net.with(0, |links, now| links.send_with(now, &to, Class::Event, care, news, Blob::default()));
                 net.run(ms(50));
             }
-            net.nodes[0].sent.len() - before
+            net.nodes[0].sent.iter().filter(|(_, size, _)| (500..700).contains(size)).count()
         })
     });
-    assert!(clean[1] == clean[0] && lossy[1] > lossy[0] + 100, "{clean:?} {lossy:?}");
+    assert!(clean[1] == 200 && lossy[1] > lossy[0] + 100, "{clean:?} {lossy:?}");
 }
 
 #[test]

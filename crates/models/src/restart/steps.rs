@@ -11,7 +11,24 @@ fn require(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
+/// What the answers to an unconfirmed process come to, once there are all that can be asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Weight {
+    Enough,
+    /// It may have committed an entry that none of them has.
+    TooFewVoters,
+}
+
 impl Process {
+    /// Discards what it has counted of [`X`].
+    pub(super) fn void_old_life(&mut self) {
+        match &mut self.role {
+            Role::Coordinator { matched, .. } => matched[X] = 0,
+            Role::Candidate { .. } => self.role = Role::Follower,
+            _ => {}
+        }
+    }
+
     fn follow(&mut self, epoch: u8) {
         self.has_voted &= epoch == self.epoch;
         (self.role, self.epoch) = (Role::Follower, epoch);
@@ -53,7 +70,7 @@ impl Restarts {
         places.into_iter().map(|place| self.configurations[place]).collect()
     }
 
-    fn configurations_of(&self, process: &Process) -> Vec<Members> {
+    pub(super) fn configurations_of(&self, process: &Process) -> Vec<Members> {
         self.configurations_to(process, process.log.len())
     }
 
@@ -100,11 +117,7 @@ impl Restarts {
 
     pub(super) fn learn_of_new_life(&self, process: &mut Process) {
         if !std::mem::replace(&mut process.knows_new_life, true) && self.has(Guard::VoidOldLife) {
-            match &mut process.role {
-                Role::Coordinator { matched, .. } => matched[X] = 0,
-                Role::Candidate { .. } => process.role = Role::Follower,
-                _ => {}
-            }
+            process.void_old_life();
         }
     }
 
@@ -237,7 +250,12 @@ impl Restarts {
     }
 
     fn confirm(&self, new: &mut Process) -> Option<()> {
-        let Role::Unconfirmed { accepted, best, epoch } = new.role else { return None };
+        require(self.weigh(new)? == Weight::Enough)?;
+        self.go_on(new)
+    }
+
+    pub(super) fn weigh(&self, new: &Process) -> Option<Weight> {
+        let Role::Unconfirmed { accepted, best, .. } = new.role else { return None };
         // Two voters commit nothing without each other, so changes beyond the other's log are not in force.
         let applied = self.configurations_of(new)[0];
         let is_pair = applied.len() == 2 && applied.contains(X) && applied.count(|voter| accepted.contains(voter)) == 1;
@@ -251,11 +269,16 @@ impl Restarts {
         };
         let by_logged = self.ahead(new).is_some_and(|logged| answers(logged) >= needed_ahead(logged));
         require(by_all || by_logged)?;
-        require(!in_force.contains(&Members::of(&[X])) || !self.has(Guard::NoCopyAlone))?;
+        let may_be_alone = in_force.contains(&Members::of(&[X])) && self.has(Guard::NoCopyAlone);
         let before = usize::from(new.committed().last().configuration).checked_sub(1);
         let lacks_third = |before: Members| before.len() == 3 && answers(before) < 2;
         let is_unsettled = applied.len() == 2 && before.is_some_and(|before| lacks_third(self.configurations[before]));
-        require(!(is_unsettled && applied.contains(X) && self.has(Guard::NoCopyInNewPair)))?;
+        let is_in_new_pair = is_unsettled && applied.contains(X) && self.has(Guard::NoCopyInNewPair);
+        Some(if may_be_alone || is_in_new_pair { Weight::TooFewVoters } else { Weight::Enough })
+    }
+
+    pub(super) fn go_on(&self, new: &mut Process) -> Option<()> {
+        let Role::Unconfirmed { best, epoch, .. } = new.role else { return None };
         require(new.log.position() >= best || !self.has(Guard::AdoptLog))?;
         let epoch = if self.has(Guard::AdoptEpoch) { epoch } else { new.log.last().epoch };
         new.follow(epoch.max(new.epoch));

@@ -12,7 +12,7 @@ use peer::cuts::{Collector, Progress, Scope};
 use peer::succession::{clocks_record, merge_backed_up};
 use store::{Archive, Manifest};
 use tokio::sync::mpsc;
-use wire::Rng;
+use wire::{Rng, World};
 
 use super::save::{describe_gaps, latest_standings, open_folder, remind_of_the_key, waiting_cells};
 use super::some_of;
@@ -29,6 +29,18 @@ const TRY_AGAIN: Duration = Duration::from_secs(1800);
 /// The date is looked at this often, since a timer stands still while the machine sleeps.
 const GLANCE: Duration = Duration::from_secs(5);
 
+/// In a data folder: why the last backup that its peer has made by itself in this run was not whole.
+const FAILURE_FILE: &str = "last-backup-failure";
+
+/// In a sentence.
+pub fn last_failure(dir: &Path) -> Option<String> {
+    std::fs::read_to_string(dir.join(FAILURE_FILE)).ok()
+}
+
+pub fn forget_failure(dir: &Path) {
+    let _ = std::fs::remove_file(dir.join(FAILURE_FILE));
+}
+
 /// Returns the report, and whether the backup is whole.
 pub async fn renew(
     game: &'static dyn Game,
@@ -39,6 +51,7 @@ pub async fn renew(
     show: impl FnMut(Progress),
 ) -> Result<(Sheet, bool)> {
     let mut folder = open_folder(game, dir)?;
+    let to = &Archive::place_of(to, &folder.world);
     let (world, archive) = (folder.world, Archive::lock(to, &folder.world)?);
     let (earlier, damaged) = archive.predecessor(game)?;
     let rng = Rng::with_seed(u64::from_le_bytes(crate::random()));
@@ -118,7 +131,8 @@ pub struct Schedule {
 
 impl Schedule {
     /// Daily, and for a week.
-    pub fn new(game: &'static dyn Game, dir: &Path, address: client::Address, to: PathBuf) -> Self {
+    pub fn new(game: &'static dyn Game, dir: &Path, world: &World, address: client::Address, to: &Path) -> Self {
+        let to = Archive::place_of(to, world);
         Self { game, dir: dir.to_owned(), address, to, every: DAY, keep: WEEK }
     }
 
@@ -147,18 +161,27 @@ impl Schedule {
             pause = match self.back_up().await {
                 Ok((_, true)) => {
                     tracing::info!("the world is backed up in {}", self.to.display());
+                    forget_failure(&self.dir);
                     self.every
                 }
                 Ok((sheet, false)) => {
                     tracing::warn!("a backup is not whole, and will be tried again:\n{}", sheet.0);
+                    self.note_failure("it is not whole. The peer's log says what it lacks");
                     TRY_AGAIN.min(self.every)
                 }
                 Err(error) => {
                     tracing::error!("a backup has failed, and will be tried again: {error:#}");
+                    self.note_failure(&format!("{error:#}"));
                     TRY_AGAIN.min(self.every)
                 }
             };
         }
+    }
+
+    /// The log has it too, in case this disk is the one that is full.
+    fn note_failure(&self, why: &str) {
+        let words = format!("The last backup to {} has failed, and will be tried again: {why}.", self.to.display());
+        let _ = std::fs::write(self.dir.join(FAILURE_FILE), words);
     }
 
     async fn back_up(&self) -> Result<(Sheet, bool)> {

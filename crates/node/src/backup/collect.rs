@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use futures_util::{TryStreamExt, future};
 use game::Game;
-use peer::backup::{Age, InboxCopy, Snapshot, Survey};
+use peer::backup::{Age, InboxCopy, Snapshot, Survey, Tip};
 use peer::succession::{Collect, Sharing, as_received};
 use serde::de::DeserializeOwned;
 use store::{Draft, Source};
@@ -29,6 +29,8 @@ pub struct Collected {
     pub inboxes: Vec<InboxCopy>,
     /// Each friend that has not given all, and the cells of which it has or may have a later copy.
     shortfalls: BTreeMap<PeerId, (Shortfall, BTreeSet<CellId>)>,
+    /// Each friend that has given copies beyond what their cells have, though those run.
+    false_copies: BTreeMap<PeerId, BTreeSet<CellId>>,
 }
 
 impl Collected {
@@ -39,6 +41,15 @@ impl Collected {
             format!("Peer {friend:.8} {why}, and may have more of {cells}.")
         });
         sentences.reduce(|all, next| format!("{all} {next}"))
+    }
+
+    /// In sentences, each after a space.
+    pub fn left_out(&self) -> String {
+        let words = "are left out, since those cells run, and have saved no such thing.";
+        let sentence = |(friend, cells): (&PeerId, &BTreeSet<_>)| {
+            format!(" Peer {friend:.8}'s copies of cells {} {words}", some_of(cells.iter()))
+        };
+        self.false_copies.iter().map(sentence).collect()
     }
 }
 
@@ -71,9 +82,8 @@ pub async fn collect(
     sources: &[Source],
     file: &Path,
 ) -> Result<Collected> {
-    let (snapshots, chunks, listings, shortfalls) = Default::default();
-    let mut all =
-        Collection { game, client, sources, draft: Draft::create(file)?, snapshots, chunks, listings, shortfalls };
+    let (draft, (snapshots, chunks, listings, shortfalls, running)) = (Draft::create(file)?, Default::default());
+    let mut all = Collection { game, client, sources, draft, snapshots, chunks, listings, shortfalls, running };
     let (mut tried, mut asked) = (BTreeSet::new(), 0);
     while !online.is_empty() {
         tried.extend(online.iter().map(|it| it.id));
@@ -87,9 +97,12 @@ pub async fn collect(
         // Among strangers somebody is always new.
         online.retain(|it| !tried.contains(&it.id) && tried.len() < peer::SMALL_WORLD);
     }
-    if all.wants_copies() {
+    if all.wants_copies() && asked > 0 {
+        all.take_what_runs(asked > 1).await?;
         all.take_what_may_fit().await?;
+        all.take_chunks_from_groups().await?;
     }
+    let false_copies = all.false_copies();
     for apart in client.status().await?.friends.iter().filter(|it| it.cannot_talk) {
         asked += usize::from(all.shortfalls.insert(apart.friend.peer, Shortfall::OtherRelease).is_none());
     }
@@ -110,7 +123,7 @@ pub async fn collect(
     }
     draft.own_records.extend(ask_own::<Option<_>>(client, Collect::Lineage).await?);
     draft.finish(game.id(), sources[0].world, snapshots)?;
-    Ok(Collected { asked, inboxes, shortfalls })
+    Ok(Collected { asked, inboxes, shortfalls, false_copies })
 }
 
 struct Collection<'a> {
@@ -124,6 +137,8 @@ struct Collection<'a> {
     chunks: BTreeSet<ChunkRef>,
     listings: Vec<(Contact, Index)>,
     shortfalls: BTreeMap<PeerId, Shortfall>,
+    /// How far the cells that still run had got, after the friends had listed their copies.
+    running: BTreeMap<CellId, Tip>,
 }
 
 impl Collection<'_> {
@@ -167,6 +182,60 @@ impl Collection<'_> {
         Ok(())
     }
 
+    /// They replace the friends' copies that claim as much or more. With one friend, it `searches` for none: he has given all.
+    async fn take_what_runs(&mut self, searches: bool) -> Result<()> {
+        let status = self.client.status().await?;
+        let current = status.hosted.iter().filter(|it| it.coordinator.is_some() && it.voters.contains(&status.peer));
+        let mut settled = BTreeSet::from_iter(current.map(|it| it.cell));
+        settled.retain(|&cell| self.snapshots.iter().all(|it| it.cell != cell));
+        // A parent's copy may name further cells.
+        loop {
+            let survey = Survey::of(self.game, self.sources[0].world, self.at_hand())?;
+            let cells = &BTreeSet::from_iter(self.at_hand().map(|it| it.cell).chain(survey.missing())) - &settled;
+            if cells.is_empty() {
+                return Ok(());
+            }
+            settled.extend(&cells);
+            let mut copies = super::running::copies_of(self.client, cells, searches).await;
+            copies.retain(|_, copy| Survey::of(self.game, self.sources[0].world, [&*copy]).is_ok());
+            self.running.extend(copies.iter().map(|(&cell, copy)| (cell, copy.tip())));
+            self.snapshots.retain(|it| copies.get(&it.cell).is_none_or(|sure| it.tip() < sure.tip()));
+            self.snapshots.extend(copies.into_values());
+        }
+    }
+
+    /// Those of the running cells that no friend had.
+    async fn take_chunks_from_groups(&mut self) -> Result<()> {
+        let confirmed = self.snapshots.iter().filter(|it| self.running.get(&it.cell) == Some(&it.tip()));
+        let mut lacking = Vec::new();
+        for (cell, chunk) in confirmed.flat_map(|it| it.chunks().into_iter().map(|chunk| (it.cell, chunk))) {
+            if !self.chunks.contains(&chunk) && super::refound::find(self.sources, chunk.hash)?.is_none() {
+                self.chunks.insert(chunk);
+                lacking.push((cell, chunk));
+            }
+        }
+        let answers = Default::default();
+        let mut chunks = pin!(super::cut::fetch(self.client, lacking, &answers));
+        while let Some((chunk, contents)) = chunks.try_next().await? {
+            if let Some(contents) = contents {
+                self.draft.add(chunk, &contents)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn false_copies(&self) -> BTreeMap<PeerId, BTreeSet<CellId>> {
+        let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+        for (friend, listing) in &self.listings {
+            for (cell, (epoch, end, _)) in listing.copies() {
+                if self.running.get(&cell).is_some_and(|&tip| (epoch, end) > tip) {
+                    all.entry(friend.id).or_default().insert(cell);
+                }
+            }
+        }
+        all
+    }
+
     /// If the newest copies do not fit each other, older ones may move the cut on. And an earlier friend may have a later one's
     /// chunks.
     async fn take_what_may_fit(&mut self) -> Result<()> {
@@ -176,7 +245,9 @@ impl Collection<'_> {
             let is_beyond_the_cut = survey.is_beyond_the_cut();
             let known = BTreeSet::from_iter(self.at_hand().map(|it| (it.cell, it.tip())));
             let is_new = |&(cell, (epoch, end, _)): &(_, Age)| {
-                is_beyond_the_cut(cell, end) && !known.contains(&(cell, (epoch, end)))
+                is_beyond_the_cut(cell, end)
+                    && !known.contains(&(cell, (epoch, end)))
+                    && self.running.get(&cell).is_none_or(|&tip| (epoch, end) < tip)
             };
             let wanted = listing.copies().into_iter().filter(is_new).collect();
             if !self.shortfalls.contains_key(&contact.id) {

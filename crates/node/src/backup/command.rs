@@ -41,11 +41,14 @@ impl Backup {
         let (sheet, is_whole) = if self.check {
             check(game, &self.path)?
         } else if !self.one_file && self.is_for_a_folder(dir).await {
-            store::read_profile(dir, game)?.with_context(|| crate::words::reader::no_world(dir))?;
+            let profile = store::read_profile(dir, game)?.with_context(|| crate::words::reader::no_world(dir))?;
             let advice =
                 "a folder of backups is made through a running peer. Start it, or name a file, for what it last saw";
             let (client, mut meter) = (Client::in_folder(dir).await.context(advice)?, Meter::start());
-            let kept = Archive::list(&self.path).iter().filter(|it| Archive::is_whole(it)).count();
+            let kept = Archive::list(&Archive::place_of(&self.path, &profile.world))
+                .iter()
+                .filter(|it| Archive::is_whole(it) && !Archive::is_pinned(it))
+                .count();
             let keep = self.keep.or(NonZeroUsize::new(kept)).unwrap_or(NonZeroUsize::MIN);
             archive::renew(game, &client, dir, &self.path, keep, move |it| meter.show(it)).await?
         } else {
@@ -68,6 +71,12 @@ impl Backup {
 async fn is_large(dir: &Path) -> Result<bool> {
     let client = Client::in_folder(dir).await?;
     let status = client.status().await?;
+    let (cells, hosted) = (count_cells(&client, &status).await?, status.hosted.len() as u64);
+    Ok(cells > MAX_COPIED_CELLS as u64 || (status.chunk_bytes / hosted.max(1)).saturating_mul(cells) > MAX_FILE)
+}
+
+/// About how many the world has.
+pub(super) async fn count_cells(client: &Client, status: &protocol::Status) -> Result<u64> {
     let hosted = status.hosted.len() as u64;
     let cells = if (status.contacts as usize) < peer::SMALL_WORLD {
         hosted.max(hosted * u64::from(status.contacts + 1) / peer::genesis::GROUP_SIZE as u64)
@@ -75,8 +84,7 @@ async fn is_large(dir: &Path) -> Result<bool> {
         let overview = client.overview().await?;
         hosted.max(overview.working.saturating_add(overview.on_backup).into())
     };
-    let cells = cells + u64::from(status.on_backup);
-    Ok(cells > MAX_COPIED_CELLS as u64 || (status.chunk_bytes / hosted.max(1)).saturating_mul(cells) > MAX_FILE)
+    Ok(cells + u64::from(status.on_backup))
 }
 
 /// Returns the report, and whether all is sound. Of a folder's backups only the one that would be used need be whole.
@@ -94,7 +102,7 @@ fn check(game: &'static dyn Game, path: &Path) -> Result<(Sheet, bool)> {
     }
     let (chosen, mut verdicts) = (Archive::choose(path)?, BTreeMap::new());
     let mut is_sound = Archive::is_whole(&chosen);
-    for backup in if path.is_dir() { Archive::list(path) } else { vec![chosen] } {
+    for backup in if path.is_dir() { Archive::list(&Archive::latest_in(path)) } else { vec![chosen] } {
         match check_dated(game, &backup, &mut verdicts, &mut sheet) {
             Ok(has_all_chunks) => is_sound &= has_all_chunks,
             Err(error) => {

@@ -9,6 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use client::Address;
+use futures_util::FutureExt;
 use game::Game;
 use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey, Tip, still_needed};
 use peer::succession::{Collect, Holdings, clocks_record, ticks_in};
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use wire::{Bytes, CellId, Tick, World};
 
 use super::collect::ask_own;
+use super::fresh_set::Lag;
 use super::{Gathering, from_anywhere, newest};
 use crate::Client;
 use crate::mail::{self, Mail};
@@ -98,10 +100,11 @@ impl Keeping {
             tracing::debug!(%error, "some replicas have no copy");
         }
         sleep(ROUND / 2).await;
+        let mut lag = Lag::default();
         loop {
             let (began, log) = (Instant::now(), self.state_of_the_log());
-            match self.round().await {
-                Ok(Size::Large) => return,
+            match self.round(&mut lag).await {
+                Ok(Size::Large) => return self.keep_cuts().await,
                 Ok(Size::Crowded) => self.wait_for_fewer().await,
                 Ok(Size::SmallAndHosted(cells)) => self.wait_for_a_write(log, cells / CELLS_AN_IDLE_ROUND).await,
                 Ok(Size::Small) => {}
@@ -142,16 +145,19 @@ impl Keeping {
     /// Asking as a client in each round would be a hundredth of all that a peer costs.
     async fn wait_for_fewer(&self) {
         let mut fewer = std::pin::pin!(mail::until(&self.mail, |peer| peer.contacts() < peer::SMALL_WORLD));
-        while tokio::time::timeout(ROUND, &mut fewer).await.is_err() {
-            let _ = self.tend();
-        }
+        let waiting = async {
+            while tokio::time::timeout(ROUND, &mut fewer).await.is_err() {
+                let _ = self.tend();
+            }
+        };
+        tokio::select! { () = waiting => {}, () = self.keep_cuts().then(|()| std::future::pending()) => {} }
     }
 
     fn tend(&self) -> std::io::Result<()> {
         self.copies.tidy().map(|()| _ = self.copies.scrub(usize::from_le_bytes(crate::random())))
     }
 
-    async fn round(&self) -> Result<Size> {
+    async fn round(&self, lag: &mut Lag) -> Result<Size> {
         let Self { game, world, ref copies, .. } = *self;
         self.tend()?;
         let client = &Client::at(self.address.clone()).await?;
@@ -169,6 +175,7 @@ impl Keeping {
         if !fits {
             return Ok(Size::Large);
         }
+        let mut fit = !lacks_any;
         if status.contacts > 0 {
             let mut wanted = BTreeSet::new();
             if gathering.newest.keys().any(|cell| !hosted.contains(cell)) || lacks_any {
@@ -180,7 +187,7 @@ impl Keeping {
                 wanted.extend(gathering.newest.values().filter(lags).map(|it| it.cell));
             }
             wanted.extend(gathering.survey()?.behind());
-            gathering.refresh(client, wanted, is_small).await?;
+            fit = gathering.refresh(client, wanted, is_small).await?.is_empty();
             if !is_small(&gathering.survey()?) {
                 return Ok(Size::Large);
             }
@@ -188,6 +195,9 @@ impl Keeping {
         let clocks = self.keep_clocks(client, &BTreeSet::from_iter(gathering.newest.keys().copied()) - &hosted).await;
         let is_whole = self.keep(client, &kept, &gathering.newest).await?;
         clocks?;
+        if status.contacts > 0 {
+            self.mend_a_lag(client, lag, fit).await?;
+        }
         let hosts_all = is_whole && !lacks_any && gathering.newest.keys().all(|cell| hosted.contains(cell));
         Ok(if hosts_all { Size::SmallAndHosted(hosted.len()) } else { Size::Small })
     }
@@ -218,7 +228,7 @@ impl Keeping {
     }
 
     /// The newest copies may not fit each other while friends travel, so those of the latest consistent cut stay.
-    fn drop_the_needless(&self) -> Result<()> {
+    pub(super) fn drop_the_needless(&self) -> Result<()> {
         let all = self.copies.snapshots()?;
         if BTreeSet::from_iter(all.iter().map(|it| it.cell)).len() < all.len() {
             let needed = still_needed(self.game, self.world, &all)?;

@@ -7,11 +7,13 @@ pub mod collect;
 pub mod command;
 pub mod copies;
 mod cut;
+mod fresh_set;
 mod friend;
 pub mod offer;
 mod progress;
 pub mod refound;
 pub mod restoring;
+mod running;
 mod save;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -109,6 +109,7 @@ impl Offer {
             name
         };
         let inbox = made_for.inbox.and_then(|cell| InboxCopy::of(game, &folder.world, cell, &folder.snapshots));
+        folder.add_kept_images(game);
         let snapshots = each_of(std::mem::take(&mut folder.snapshots), Snapshot::redacted)?;
         let date = UNIX_EPOCH.elapsed().unwrap_or_default();
         let records = Sharing::Public.select(&folder.own_records).into_iter().map(|it| as_offered(it, date));

@@ -39,13 +39,13 @@ const LOSSES: [&str; 7] = ["Missing", "Set back", "Outdated", "Forked", "Doubled
 const LONG_SET_BACK: (Duration, u64) = (Duration::from_secs(3600), 1000);
 
 /// A world with more cells than this, whose friends keep no copies, is founded on its backup alone.
-const MAX_MERGED_CELLS: usize = 2000;
+pub(super) const MAX_MERGED_CELLS: usize = 2000;
 
 /// What a founder agrees to do without.
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Leeway {
     // Gains a world where a friend cannot be waited for, or a backup is not whole; there is nothing to measure. Off, since
-    // what it leaves out is lost for good. Give it once you have read what is lacking. See journal/bug-307-slow-friend.md.
+    // what it leaves out is lost for good. Give it once you have read what is lacking. See journal/bugs/307-slow-friend.md.
     /// Even if a backup is not whole, the world goes far back, or not all friends in reach have given all
     #[arg(long)]
     pub partial: bool,
@@ -106,6 +106,7 @@ pub fn read_sources(game: &'static dyn Game, paths: &[PathBuf], leeway: Leeway) 
         if !leeway.backup_only && !source.dated.as_ref().is_some_and(stands_alone) {
             source.load_images().with_context(|| format!("{} is damaged", path.display()))?;
         }
+        source.add_kept_images(game);
         let (path, first) = (path.display(), paths[0].display());
         let is_alike = sources.first().is_none_or(|first| first.world == source.world);
         ensure!(is_alike, "{path} is of another world than {first}, and worlds never mix. Nothing was changed");
@@ -144,7 +145,7 @@ fn new_world(game: &'static dyn Game, sources: &[Source], order: Option<Order>, 
     for chunk in BTreeSet::from_iter(snapshots.iter().flat_map(|snapshot| snapshot.chunks())) {
         at_hand.extend(find(sources, chunk.hash)?.map(|_| chunk.hash));
     }
-    let survey_of = if leeway.newest { Survey::of } else { Survey::of_fitting };
+    let survey_of = if leeway.newest { Survey::of_newest } else { Survey::of_fitting };
     let survey = survey_of(game, old, snapshots)?.with_order(order);
     check_rules(game, survey.order())?;
     let mut new = survey.refound(old.succeeded_by(random()), |hash| at_hand.contains(&hash));
@@ -237,6 +238,10 @@ impl Refounding {
         ))
     }
 
+    pub fn missing_cells(&self) -> usize {
+        self.new.losses.missing_cells.len()
+    }
+
     /// For a world that no friend is to join.
     pub fn for_a_rehearsal(self) -> Self {
         Self { is_rehearsal: true, ..self }
@@ -308,7 +313,14 @@ impl Refounding {
             store.seed(chunk.hash, &contents).with_context(unwritable)?;
         }
         let rests_on = foundation(&self.sources);
+        // The old world may go on making backups there. A disk that is only for reading takes no pin.
+        let pin = rests_on.filter(|_| !self.is_rehearsal).map(|dated| Archive::pin(&dated.path));
         if let Some(dated) = rests_on {
+            ensure!(
+                dated.path.exists(),
+                "{} has just been replaced by a later backup. Try again",
+                dated.path.display()
+            );
             let terms = Terms { world: profile.world, order: order.clone(), keeps_guests: self.has_members() };
             Restoring { path: dated.path.clone(), hash: dated.hash, terms }.write(folder)?;
             records.push(peer::genesis::dormant_record(&self.new));
@@ -333,6 +345,13 @@ impl Refounding {
             let count = new.dormant_cells();
             sheet.section("Backup", wrap(&format!("{count} cells will be born from {} {words}", dated.path.display())));
         }
+        let pinned = pin.map(|pin| match pin {
+            Ok(marker) => format!("Later backups leave it there until you delete {}", marker.display()),
+            Err(error) => {
+                format!("Make no other backup in that folder meanwhile, since it could not be marked: {error}")
+            }
+        });
+        sheet.section("", pinned.iter().flat_map(|it| wrap(it)));
         let lacks = self.collected.as_ref().and_then(Collected::lacks);
         sheet.section("PARTIAL", lacks.iter().flat_map(|it| wrap(it)));
         let damage = self.sources.iter().flat_map(|source| &source.damage);
@@ -377,7 +396,7 @@ fn describe_copies(collected: &Collected, is_outdated: bool) -> String {
         asked => format!("Of {asked} friends in reach, not all gave all that they have."),
     };
     let later = " If absent friends have played on without you, that is lost.";
-    friends + if is_outdated { "" } else { later }
+    friends + &collected.left_out() + if is_outdated { "" } else { later }
 }
 
 /// The sentences in a founder's report that say what was lost.
@@ -478,8 +497,8 @@ fn sentences(losses: &Losses, set_back_by: Duration) -> Vec<(&'static str, Strin
     say("Set back", set_back_avatars.len(), format!("Avatars {} {words}", players(set_back_avatars)));
     let words = "are older than the others' copies. What was played there since is in no copy.";
     say("Outdated", behind_cells.len(), format!("The copies of cells {} {words}", some_of(behind_cells.iter())));
-    let words = "are older than the others' copies. What could be carried away from them may be elsewhere by now, so it \
-                 is dropped. A newer backup or folder would keep it.";
+    let words = "may be older than the others' copies. What could be carried away from them may be elsewhere by now, so \
+                 it is dropped. A newer backup or folder would keep it.";
     say("Outdated", emptied_cells.len(), format!("The copies of cells {} {words}", some_of(emptied_cells.iter())));
     say("Outdated", emptied_avatars.len(), format!("Avatars {} come back empty-handed.", players(emptied_avatars)));
     let words = "have had two histories. One is kept, and the other counts as an accepted loss: what was saved only in that \

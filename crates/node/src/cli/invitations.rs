@@ -8,10 +8,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use protocol::{Expellee, Forecast, Guest, Invitation, InviteOptions, Rejection};
+use qrcode::render::unicode::Dense1x2;
+use qrcode::{EcLevel, QrCode};
 use wire::{Invite, PeerId, Screening};
 
 use super::Client;
 use super::text::{Sheet, list, player};
+use crate::words::IN_A_BROWSER;
 
 /// Each takes a lookup, and an entry in its home cell's log.
 const MAX_MAKERS: usize = 1000;
@@ -87,6 +90,12 @@ pub struct Top {
     of: Option<PeerId>,
 }
 
+/// Light on dark, as most terminals are. Phones read either. `None` if the link is too long for a code.
+fn qr_code(link: &str) -> Option<String> {
+    let code = QrCode::with_error_correction_level(link, EcLevel::L).ok()?;
+    Some(code.render::<Dense1x2>().dark_color(Dense1x2::Light).light_color(Dense1x2::Dark).build())
+}
+
 impl Command {
     /// Returns what to print.
     pub async fn run<P: super::Play>(self, dir: &Path) -> Result<String> {
@@ -101,12 +110,12 @@ impl Command {
                 let long = "note: your home cell did not answer, so this invite carries its own permit. It is longer, \
                             and only an expulsion can shut out a holder who runs altered code";
                 let caveat = crate::founder::caveat(&invite, &super::reader::Reader::of(dir));
-                let link = super::link::of(&invite);
-                let code = link.as_deref().filter(|_| std::io::stderr().is_terminal()).and_then(super::link::qr_code);
+                let link = invite.link();
+                let code = link.as_deref().filter(|_| std::io::stderr().is_terminal()).and_then(qr_code);
                 let offer = link
                     .as_ref()
                     .filter(|_| !wants_link)
-                    .map(|link| format!("To play in a browser:\n\n{link}\n\nTo join with the program:\n"));
+                    .map(|link| format!("{IN_A_BROWSER}\n\n{link}\n\nTo join with the program:\n"));
                 let notes =
                     invite.permit.is_some().then(|| long.into()).into_iter().chain(caveat).chain(code).chain(offer);
                 notes.for_each(|note| _ = writeln!(std::io::stderr(), "{note}"));

@@ -3,7 +3,6 @@
 mod doctor;
 mod hyphens;
 mod invitations;
-mod link;
 mod moderation;
 mod names;
 mod orders;

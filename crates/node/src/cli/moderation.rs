@@ -1,4 +1,4 @@
-//! The commands by which a world is moderated, but for the game's own. See docs/MODERATION.md.
+//! The commands by which a world is moderated, but for the game's own. See docs/RUNNING-A-WORLD.md.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};

@@ -1,4 +1,4 @@
-//! `patch`, `tables` and `releases`: changing a world while it runs. See `docs/PATCHES.md`.
+//! `patch`, `tables` and `releases`: changing a world while it runs. See `docs/RUNNING-A-WORLD.md`.
 
 mod readiness;
 

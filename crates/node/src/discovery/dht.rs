@@ -23,10 +23,12 @@ use mainline::MutableItem;
 use mainline::async_dht::AsyncDht;
 use mainline::errors::PutMutableError;
 use peer::{Input, SearchSchedule};
+use protocol::SymmetricRouters;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wire::{Contact, HostName, is_local};
 
-use super::record::{Keys, RECORD_LEN};
+use super::punching::Puncher;
+use super::record::{Keys, RECORD_LEN, Record};
 use super::{PeerHandle, Schedule, is_loopback, names};
 use crate::panics;
 
@@ -47,9 +49,10 @@ pub(super) async fn search(
     entry: Vec<HostName>,
     keys: Keys,
     max_kbit: Option<u32>,
+    puncher: Option<Puncher>,
     peer: PeerHandle,
 ) -> Option<()> {
-    let mut rendezvous = Rendezvous::new(listen, entry, keys);
+    let mut rendezvous = Rendezvous { puncher, ..Rendezvous::new(listen, entry, keys) };
     let (mut schedule, mut named, mut worked) = (Schedule::new(), Vec::new(), true);
     let (mut paid_at, mut was_missing) = (Instant::now(), false);
     loop {
@@ -69,6 +72,9 @@ pub(super) async fn search(
             }
         };
         let began = Instant::now();
+        if let Some(puncher) = &rendezvous.puncher {
+            puncher.begin_round(outlook.is_alone);
+        }
         // Those whom the last round named may have been written over since.
         let contacts = merge([outlook.contacts, named.clone()]);
         let round = panics::contain(rendezvous.round(today(), &contacts, &peer));
@@ -79,8 +85,19 @@ pub(super) async fn search(
         if std::mem::replace(&mut was_missing, is_missing) && is_missing {
             schedule.collide();
         }
+        // Another writer may have been writing too, and a friend's call may be on its way.
+        if std::mem::take(rendezvous.has_called.get_mut())
+            || rendezvous.puncher.as_ref().is_some_and(Puncher::expects_a_call)
+        {
+            schedule.hurry();
+        }
         paid_at = began + max_kbit.map_or(Duration::ZERO, |kbit| Duration::from_millis(sent * 8) / kbit.max(1));
-        peer.tell(Input::DhtRound { answered: found.is_some(), stored, sent }).await?;
+        schedule.is_hidden = *rendezvous.is_hidden.get_mut();
+        let routers = SymmetricRouters {
+            own: *rendezvous.changes_ports.get_mut(),
+            friends: rendezvous.puncher.as_ref().and_then(Puncher::symmetric_friend),
+        };
+        peer.tell(Input::DhtRound { answered: found.is_some(), stored, sent, routers }).await?;
         if std::mem::replace(&mut worked, found.is_some()) && found.is_none() {
             tracing::info!("the DHT does not answer, so friends cannot find this peer through it. Still trying");
         }
@@ -105,12 +122,31 @@ struct Rendezvous {
     is_missing: AtomicBool,
     /// Nor would any node store one that does.
     is_refused: AtomicBool,
+    /// This round has written a call that was not there.
+    has_called: AtomicBool,
+    /// When the DHT last answered, it saw another address than this peer gives out, and another port than its node has.
+    is_hidden: AtomicBool,
+    changes_ports: AtomicBool,
+    puncher: Option<Puncher>,
 }
 
 impl Rendezvous {
     fn new(listen: SocketAddr, entry: Vec<HostName>, keys: Keys) -> Self {
-        let (sent, is_missing, is_refused) = Default::default();
-        Self { listen, entry, keys, node: None, refresh_at: Instant::now(), sent, is_missing, is_refused }
+        let (sent, is_missing, is_refused, has_called, is_hidden, changes_ports, puncher) = Default::default();
+        Self {
+            listen,
+            entry,
+            keys,
+            node: None,
+            refresh_at: Instant::now(),
+            sent,
+            is_missing,
+            is_refused,
+            has_called,
+            is_hidden,
+            changes_ports,
+            puncher,
+        }
     }
 
     /// `contacts` begin with this peer's own. Returns the others that the records name, if the DHT answers.
@@ -155,10 +191,13 @@ impl Rendezvous {
         let lookup = node.get_mutable_detailed(signer.verifying_key().as_bytes(), None, None);
         let (mut items, mut versions) = (lookup.items.take(MAX_VERSIONS), Vec::new());
         while let Some(item) = items.next().await {
-            let version = (item.seq(), self.keys.decrypt(item.value()));
+            let version = (item.seq(), self.keys.open(item.value()));
             // A lookup ends only when its slowest node has timed out, and the player need not wait for that.
             if !versions.contains(&version) {
-                peer.dial(version.1.clone()).await?;
+                peer.dial(version.1.contacts.clone()).await?;
+                if let Some(puncher) = &self.puncher {
+                    puncher.read(me.id, day, version.0, &version.1);
+                }
                 versions.push(version);
             }
         }
@@ -170,14 +209,23 @@ impl Rendezvous {
             return None;
         }
         versions.sort_by_key(|(seq, _)| Reverse(*seq));
-        let own = self.own_contacts(me, node.info().await.public_address().map(|seen| *seen.ip()));
+        let info = node.info().await;
+        let (inside, seen) = (info.local_addr(), info.public_address());
+        let own = self.own_contacts(me, seen.map(|seen| *seen.ip()));
+        let changes_ports = seen.is_some_and(|seen| seen.port() != inside.port() && !is_local((*seen.ip()).into()));
+        self.is_hidden.store(own[0] != me, Ordering::Relaxed);
+        self.changes_ports.store(changes_ports, Ordering::Relaxed);
         let (seq, newest) = versions.first().cloned().unwrap_or_default();
-        let named = merge(versions.into_iter().map(|(_, contacts)| contacts));
-        let is_missing = !own.iter().all(|contact| newest.contains(contact));
+        let named = merge(versions.into_iter().map(|(_, record)| record.contacts));
+        let is_missing = !own.iter().all(|contact| newest.contacts.contains(contact));
         self.is_missing.fetch_or(is_missing, Ordering::Relaxed);
-        if is_stale || is_missing {
+        let puncher = self.puncher.as_ref().filter(|_| changes_ports);
+        let call = puncher.map(|puncher| puncher.call(me.id, *inside.ip(), own[0].addr.ip(), &named));
+        let must_call = call.as_ref().is_some_and(|call| !call.to.is_empty()) && call != newest.call;
+        self.has_called.fetch_or(must_call, Ordering::Relaxed);
+        if is_stale || is_missing || must_call {
             // What others say of themselves is better than what we remember of them.
-            let record = self.keys.encrypt(&merge([own, named.clone(), contacts.to_vec()]));
+            let record = self.keys.seal(Record { contacts: merge([own, named.clone(), contacts.to_vec()]), call });
             self.sent.fetch_add(u64::from(outcome.valid_responses()) * WRITE_BYTES, Ordering::Relaxed);
             let put = node.put_mutable(MutableItem::new(signer, &record, seq.saturating_add(1), None), None).await;
             // After a clash with another writer, the nodes do store records.
@@ -267,6 +315,7 @@ mod tests {
             entry,
             Keys::of(&World::new([1; 32], 0, 1)),
             Some(kbit),
+            None,
             PeerHandle(mail, Input::Discovered),
         ));
         let (mut rounds, mut first) = (0, 0);

@@ -9,11 +9,14 @@
 //! | [`lan`] | peers on the same local network | broadcasts |
 //! | [`dht`] | anybody | BitTorrent's DHT |
 //!
+//! Through the DHT, peers also arrange the [`punching`] of a symmetric router.
+//!
 //! See `journal/finding-a-world.md`.
 
 mod dht;
 mod lan;
 pub mod names;
+mod punching;
 mod record;
 
 use std::net::SocketAddr;
@@ -25,6 +28,7 @@ use tokio::time::{Instant, sleep};
 use wire::{Admission, Contact, HostName, Time, World};
 
 use crate::mail::{self, Mail};
+use punching::Puncher;
 use record::Keys;
 
 /// What the DHT may send, out of the owner's limit on the upload. Its packets do not pass the peer's scheduler, so the
@@ -39,17 +43,18 @@ pub fn start(profile: &Profile, ancestor: Option<World>, max_upload_kbit: Option
     let dht_kbit = max_upload_kbit.map(|max| dht_kbit(profile, max) / (1 + u32::from(ancestor.is_some())));
     let peer = PeerHandle(mail.clone(), Input::Discovered);
     tokio::spawn(names::search(profile.listen, peer.clone()));
-    seek(&profile.world, profile, dht_kbit, peer);
-    ancestor.inspect(|world| seek(world, profile, dht_kbit, PeerHandle(mail.clone(), Input::DiscoveredInAncestor)));
+    seek(&profile.world, profile, dht_kbit, Some(Puncher::start(mail.clone())), peer);
+    ancestor
+        .inspect(|world| seek(world, profile, dht_kbit, None, PeerHandle(mail.clone(), Input::DiscoveredInAncestor)));
 }
 
-fn seek(world: &World, profile: &Profile, dht_kbit: Option<u32>, peer: PeerHandle) {
+fn seek(world: &World, profile: &Profile, dht_kbit: Option<u32>, puncher: Option<Puncher>, peer: PeerHandle) {
     let (listen, keys) = (profile.listen, Keys::of(world));
     if profile.discovery.lan && !is_confined(profile) {
         tokio::spawn(lan::search(listen, keys.clone(), peer.clone()));
     }
     if let Some(entry) = dht_entry(profile) {
-        tokio::spawn(dht::search(listen, entry, keys, dht_kbit, peer));
+        tokio::spawn(dht::search(listen, entry, keys, dht_kbit, puncher, peer));
     }
 }
 
@@ -97,11 +102,17 @@ impl PeerHandle {
 struct Schedule {
     began: Instant,
     schedule: SearchSchedule,
+    /// The DHT has shown that this peer is behind a router, which no other peer can tell one that is alone.
+    is_hidden: bool,
 }
 
 impl Schedule {
     fn new() -> Self {
-        Self { began: Instant::now(), schedule: SearchSchedule::new(Time(0)) }
+        Self { began: Instant::now(), schedule: SearchSchedule::new(Time(0)), is_hidden: false }
+    }
+
+    fn hurry(&mut self) {
+        self.schedule.hurry(Time(0) + self.began.elapsed());
     }
 
     fn collide(&mut self) {
@@ -111,7 +122,8 @@ impl Schedule {
     /// Waits until a search is both due and `wanted`.
     async fn next(&mut self, peer: &PeerHandle, wanted: fn(&Outlook) -> bool) -> Option<Outlook> {
         loop {
-            let outlook = peer.outlook().await?;
+            let mut outlook = peer.outlook().await?;
+            outlook.is_stranded |= outlook.is_alone && self.is_hidden;
             let now = Time(0) + self.began.elapsed();
             if !self.schedule.is_due(now, &outlook) {
                 sleep(SearchSchedule::GLANCE).await;

@@ -1,17 +1,38 @@
 //! What is left where strangers can read it: a list of contacts, encrypted under a key from the world's secret.
 //!
 //! ```text
-//! nonce (12) | ChaCha20-Poly1305 of: contacts, zeros up to a fixed length | tag (16)
+//! nonce (12) | ChaCha20-Poly1305 of: contacts, perhaps a call, zeros up to a fixed length | tag (16)
 //! ```
 //!
 //! A record has no header and one length, so to anybody who was never invited it is random bytes.
 
+use std::net::IpAddr;
+
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use wire::{Contact, World, encode};
+use serde::{Deserialize, Serialize};
+use wire::{Contact, PeerId, World, encode};
 
 /// BEP 44 allows 1,000 bytes with their bencoding. This holds 11 hidden peers, or 22 open ones.
 pub const RECORD_LEN: usize = 960;
 const PLAIN_LEN: usize = RECORD_LEN - NONCE_LEN - 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Its writer comes first.
+    pub contacts: Vec<Contact>,
+    /// The writer's own. The next writer leaves it out.
+    pub call: Option<Call>,
+}
+
+/// A peer says that its router changes ports, and asks some others to [guess](super::punching) them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub from: PeerId,
+    pub ip: IpAddr,
+    pub to: Vec<PeerId>,
+    /// What a guess is to say.
+    pub token: [u8; 16],
+}
 
 #[derive(Clone)]
 pub struct Keys {
@@ -33,12 +54,20 @@ impl Keys {
         mainline::SigningKey::from_bytes(blake3::keyed_hash(&self.signing, &day.to_le_bytes()).as_bytes())
     }
 
+    pub fn encrypt(&self, contacts: &[Contact]) -> Vec<u8> {
+        self.seal(Record { contacts: contacts.to_vec(), call: None })
+    }
+
+    pub fn decrypt(&self, record: &[u8]) -> Vec<Contact> {
+        self.open(record).contacts
+    }
+
     /// Leaves out the last contacts if not all fit.
-    pub fn encrypt(&self, mut contacts: &[Contact]) -> Vec<u8> {
-        while wire::encoded_len(&contacts) > PLAIN_LEN {
-            contacts = &contacts[..contacts.len() - 1];
+    pub fn seal(&self, mut record: Record) -> Vec<u8> {
+        while wire::encoded_len(&record) > PLAIN_LEN {
+            record.contacts.pop();
         }
-        let (nonce, mut body) = (crate::random(), encode(&contacts).to_vec());
+        let (nonce, mut body) = (crate::random(), encode(&record).to_vec());
         body.resize(PLAIN_LEN, 0);
         let done = self.cipher.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut body);
         done.expect("a record is not too long for the cipher");
@@ -46,22 +75,20 @@ impl Keys {
     }
 
     /// Nothing, unless the record was made with this world's secret.
-    pub fn decrypt(&self, record: &[u8]) -> Vec<Contact> {
-        let contacts = || {
+    pub fn open(&self, record: &[u8]) -> Record {
+        let opened = || {
             let (nonce, body) = record.split_first_chunk()?;
             let mut body = body.to_vec();
             let plain =
                 self.cipher.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), &mut body).ok()?;
             Some(postcard::take_from_bytes(plain).ok()?.0)
         };
-        contacts().unwrap_or_default()
+        opened().unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use wire::PeerId;
-
     use super::*;
 
     fn keys(world: u8) -> Keys {

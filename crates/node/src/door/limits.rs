@@ -1,4 +1,4 @@
-//! How much a door gives to strangers. `docs/DOORS.md` states the same.
+//! How much a door gives to strangers. `docs/RUNNING-A-WORLD.md` states the main ones.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};

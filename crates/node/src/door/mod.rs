@@ -87,7 +87,7 @@ impl Settings {
         tracing::info!("this peer is a door, at {}, for up to {} visitors", self.url, self.visitors);
         let open = Open(Some(Builder::new_multi_thread().thread_name("door").enable_all().build()?));
         let _entered = open.0.as_ref().map(Runtime::enter);
-        let (news, step) = watch::channel(Doorstep { contact, doors: Vec::new() });
+        let (news, step) = watch::channel(Doorstep { contact, doors: Vec::new(), closed: None });
         tokio::spawn(follow_the_peer(mail.clone(), news));
         let door = Arc::new(Door {
             app,
@@ -124,7 +124,13 @@ async fn follow_the_peer(mail: mpsc::Sender<Mail>, news: watch::Sender<Doorstep>
     loop {
         let (asker, step) = oneshot::channel();
         mail.send(Mail::Doorstep(asker)).await.ok()?;
-        news.send_replace(step.await.ok()?);
+        let step = step.await.ok()?;
+        // Only another door for visitors, or this one's closing, is worth waking them all for.
+        news.send_if_modified(|known| {
+            let is_news = step.doors_for_visitors().any(|url| known.doors_for_visitors().all(|it| it != url));
+            *known = step;
+            is_news || known.closed.is_some()
+        });
         tokio::time::sleep(GLANCE).await;
     }
 }

@@ -14,7 +14,8 @@ use futures_util::StreamExt;
 use futures_util::stream::SplitStream;
 use protocol::visit::{DoorRefusal, FromDoor, MAX_MEMORY, ToDoor};
 use protocol::{MAX_REQUEST, Reply};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use wire::{Admission, Identity, Invite, PlayerId};
 
@@ -22,7 +23,7 @@ use super::Door;
 use super::limits::Pace;
 use super::listener::Caller;
 use super::visitor::{Arrival, FromPage, Visitor};
-use crate::mail::Outbox;
+use crate::mail::{Doorstep, Outbox};
 
 /// For the page's first message.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -102,10 +103,11 @@ async fn admit_and_serve(
     mut stream: SplitStream<WebSocket>,
     outbox: &Outbox,
 ) -> Result<(), Refusal> {
-    let key = Identity::from_secret(crate::random());
-    outbox.push_text(json(&welcome(door, &key)));
+    let (key, mut step) = (Identity::from_secret(crate::random()), door.step.clone());
+    outbox.push_text(json(&welcome(door, &step.borrow_and_update(), &key)));
     outbox.send_now();
     let Ok(Some(Ok(Message::Text(first)))) = timeout(PATIENCE, stream.next()).await else { return Ok(()) };
+    refuse_if_closed(&door.step.borrow())?;
     let arrival = read_arrival(door, key, &first)?;
 
     let replaced = Arc::new(Notify::new());
@@ -119,22 +121,40 @@ async fn admit_and_serve(
     let _place = place.ok_or_else(full)?;
 
     let (mut visitor, (requests, inbox)) = (Visitor::start(door, arrival, outbox.clone())?, mpsc::channel(1));
+    // On a task of its own, or each of its datagrams would poll the WebSocket too. It ends when this is dropped.
+    let mut running = JoinSet::new();
+    running.spawn(async move { visitor.run(inbox).await });
     tokio::select! {
         () = read(door, stream, outbox, requests) => unreachable!("it waits for ever once the page has gone"),
-        ended = visitor.run(inbox) => ended,
+        ended = follow_the_door(step, outbox) => ended,
+        Some(ended) = running.join_next() => ended.unwrap_or(Ok(())),
         () = replaced.notified() => Err(Refusal(DoorRefusal::Replaced, "you are now playing in another tab or on another device".into())),
     }
 }
 
-fn welcome(door: &Door, key: &Identity) -> FromDoor {
-    let step = door.step.borrow();
+fn refuse_if_closed(step: &Doorstep) -> Result<(), Refusal> {
+    step.closed.map_or(Ok(()), |why| Err(Refusal(DoorRefusal::Closed, why.into())))
+}
+
+/// Until the door closes. A page that had only the welcome's list might know of no other door when this one vanishes.
+async fn follow_the_door(mut step: watch::Receiver<Doorstep>, outbox: &Outbox) -> Result<(), Refusal> {
+    while step.changed().await.is_ok() {
+        refuse_if_closed(&step.borrow())?;
+        let doors = step.borrow_and_update().doors_for_visitors().map(ToString::to_string).collect();
+        outbox.push_text(json(&FromDoor::DoorOthers { doors }));
+        outbox.send_now();
+    }
+    Ok(())
+}
+
+fn welcome(door: &Door, step: &Doorstep, key: &Identity) -> FromDoor {
     FromDoor::DoorWelcome {
         world: door.world.id(),
         is_guarded: door.world.admission == Admission::Guarded,
         door: step.contact.id,
         name: door.name.clone(),
         key: key.id(),
-        doors: step.doors.iter().filter(|it| it.is_trusted).map(|it| it.url.to_string()).collect(),
+        doors: step.doors_for_visitors().map(ToString::to_string).collect(),
     }
 }
 
@@ -143,6 +163,12 @@ fn read_arrival(door: &Door, key: Identity, text: &str) -> Result<Arrival, Refus
     let ToDoor::DoorVisit { player, loan, invite, name, last_login, memory } = first else {
         return Err(unfit("a page begins with `door_visit`"));
     };
+    // A peer never talks to its own key.
+    if player == door.step.borrow().contact.id {
+        let why =
+            "this key runs this door, and cannot also play through it. Play at that machine, or here with another key";
+        return Err(Refusal(DoorRefusal::Closed, why.into()));
+    }
     if !door.world.admission.admits(player) {
         return Err(unfit("this key was made for a local world, and this is none"));
     }

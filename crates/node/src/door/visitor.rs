@@ -8,19 +8,19 @@ use peer::{Boot, ClientId, Effect, Input, MAX_DATAGRAM, Origin, Peer};
 use protocol::visit::{DoorRefusal, FromDoor, ToDoor};
 use protocol::{Admission, Request};
 use tokio::net::UdpSocket;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 use wire::{Bytes, Contact, Data, Identity, Invite, PeerId, Time};
 
 use super::Door;
 use super::visit::{Refusal, full, json};
 use crate::clock::Clock;
-use crate::mail::Outbox;
+use crate::mail::{Doorstep, Outbox};
 use crate::sockets;
 
 const PAGE: ClientId = ClientId(0);
-/// The page hears something this often, and so can tell within seconds that its door has gone.
-const PULSE: Duration = Duration::from_secs(1);
+/// The page hears something this often, and so can tell within two seconds that its door has gone.
+const PULSE: Duration = Duration::from_millis(500);
 /// After a pause this long the page has gone to another door, and this peer's packets would only mislead the cell.
 const GIVEN_UP: Duration = Duration::from_secs(4);
 /// Datagrams in one turn, so that a flood at one port holds up no other visitor.
@@ -46,6 +46,7 @@ pub struct Visitor {
     udp: UdpSocket,
     is_ipv6: bool,
     outbox: Outbox,
+    step: watch::Receiver<Doorstep>,
     spoke_at: Time,
     effects: Vec<Effect>,
 }
@@ -78,10 +79,20 @@ impl Visitor {
             planted: Default::default(),
         };
         let mut peer = Peer::boot(Time(0), boot).map_err(|error| Refusal(DoorRefusal::Unfit, error.to_string()))?;
-        peer.enter_by(keeper, Contact::new(keeper.id, SocketAddr::new(nearby, door.udp.port())), last_login);
+        peer.enter_by(keeper, Contact::new(keeper.id, SocketAddr::new(nearby, door.udp.port())), last_login, &memory);
         peer.handle(Time(0), Input::ClientCame(PAGE));
         let (peer, clock, is_ipv6) = (Box::new(peer), Clock::start(), door.udp.is_ipv6());
-        Ok(Self { peer, lent_key, clock, udp, is_ipv6, outbox, spoke_at: Time(0), effects: Vec::new() })
+        Ok(Self {
+            peer,
+            lent_key,
+            clock,
+            udp,
+            is_ipv6,
+            outbox,
+            step: door.step.clone(),
+            spoke_at: Time(0),
+            effects: Vec::new(),
+        })
     }
 
     /// Until the page has gone and the peer has said goodbye, or the world turns the player away.
@@ -115,6 +126,10 @@ impl Visitor {
             let admission = self.peer.admission();
             if admission.is_turned_away() && admission != Admission::Unapproved {
                 return Err(Refusal(DoorRefusal::Unfit, admission.to_string()));
+            }
+            // The page then tries another door, and comes back if none answers.
+            if self.peer.is_door_cut_off() && self.step.borrow().doors_for_visitors().count() > 1 {
+                return Ok(());
             }
             let wake = self.peer.next_wake().min(self.spoke_at + PULSE).max(now);
             if std::mem::replace(&mut due, wake) != wake || timer.is_elapsed() {

@@ -153,8 +153,11 @@ impl EventLoop {
                 return self.carriers.as_mut().map_or((), |it| it.open(addr, queue));
             }
             Mail::Carried(Carried::Closed(call)) => return self.peer.on_door_closed(now, call),
+            Mail::Transmit(to, datagram) => return self.udp.send(to, &datagram),
             Mail::Doorstep(asker) => {
-                return asker.send(Doorstep { contact: self.peer.contact(), doors: self.peer.doors() }).unwrap_or(());
+                let (contact, doors, closed) =
+                    (self.peer.contact(), self.peer.doors(), self.peer.why_closed_to_visitors());
+                return asker.send(Doorstep { contact, doors, closed }).unwrap_or(());
             }
             Mail::Outlook(asker) => return asker.send(self.peer.outlook()).unwrap_or(()),
             Mail::Admission(asker) => return asker.send(self.peer.admission()).unwrap_or(()),
@@ -172,11 +175,12 @@ impl EventLoop {
         let mut has_replies = false;
         for effect in self.effects.drain(..) {
             match effect {
-                Effect::Transmit { to, datagram } if wire::is_carried(to) => {
-                    if let Some(carriers) = &self.carriers {
-                        carriers.send(to, datagram);
-                    }
+                Effect::Transmit { to, datagram }
+                    if let Some(it) = self.carriers.as_ref().filter(|it| it.carries(to)) =>
+                {
+                    it.send(to, datagram)
                 }
+                Effect::Transmit { to, .. } if wire::is_carried(to) => {}
                 Effect::Transmit { to, datagram } => self.udp.send(to, &datagram),
                 Effect::Write(batch) => self.batches.push(batch),
                 Effect::StoreChunk(chunk, Blob::Bytes(bytes)) => self.disk.store_chunk(chunk.hash, bytes),
@@ -190,6 +194,7 @@ impl EventLoop {
                     has_replies = true;
                 }
                 Effect::Note(note) => self.log.note(note),
+                Effect::Exercise { datagrams } => exercise(datagrams),
                 Effect::Exit => self.wake = None,
                 Effect::Diverted { .. } => {}
             }
@@ -226,5 +231,13 @@ pub async fn overstays(mail: &mpsc::Sender<Mail>) {
         if mail.is_closed() {
             break;
         }
+    }
+}
+
+/// Three signatures take about as long as two datagrams, with all that those bring.
+fn exercise(datagrams: u32) {
+    let nobody = wire::Identity::from_secret([0; 32]);
+    for n in 0..datagrams * 3 / 2 {
+        std::hint::black_box(nobody.sign("driftmoor exercise", &n.to_le_bytes()));
     }
 }

@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::folders::{Number, Settings};
 use super::parting::{Move, take_the_move_back};
@@ -24,6 +24,7 @@ use super::worlds::{Listing, NewWorld};
 use super::{Launcher, PAGE};
 use crate::http::listener::Caller;
 use crate::http::{guard, luggage, page};
+use crate::words::IN_A_BROWSER;
 
 type Shared = State<Arc<Launcher>>;
 type Answer<T> = Result<Json<T>, Failure>;
@@ -55,6 +56,7 @@ pub fn router(launcher: Arc<Launcher>) -> Router {
         .route("/api/worlds/{number}/play", post(play))
         .route("/api/worlds/{number}/leave", post(leave))
         .route("/api/worlds/{number}/settings", post(change))
+        .route("/api/worlds/{number}/invite", post(invite))
         .route("/api/worlds/{number}/ask", post(ask))
         .route("/api/worlds/{number}/download", post(download))
         .route("/api/worlds/{number}/move", post(move_away))
@@ -152,11 +154,26 @@ async fn leave(State(launcher): Shared, Path(number): Path<Number>) -> Json<()> 
     Json(())
 }
 
+#[derive(Serialize)]
+struct Invited {
+    invite: String,
+    link: Option<String>,
+    note: String,
+}
+
+async fn invite(State(launcher): Shared, Path(number): Path<Number>) -> Answer<Invited> {
+    let Output { succeeded, out, err } = launcher.peers.ask(&launcher.folder(number)?, &["invite"]).await?;
+    if !succeeded {
+        return Err(anyhow::anyhow!("{}", err.trim_start_matches("error: ")).into());
+    }
+    let note = err.split(IN_A_BROWSER).next().unwrap_or_default().trim().trim_start_matches("note: ").into();
+    Ok(Json(Invited { link: out.parse::<wire::Invite>()?.link(), invite: out, note }))
+}
+
 /// The commands that the page may run on a world.
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
 enum Question {
-    Invite,
     Doctor,
     Backup,
     KeyForSuccessor,
@@ -166,7 +183,6 @@ enum Question {
 async fn ask(State(launcher): Shared, Path(number): Path<Number>, Json(question): Json<Question>) -> Answer<Output> {
     let backup = launcher.download(number).display().to_string();
     let words: &[&str] = match question {
-        Question::Invite => &["invite"],
         Question::Doctor => &["doctor"],
         Question::Backup => &["backup", "--one-file", &backup],
         Question::KeyForSuccessor => &["key", "export", "--anyway"],

@@ -74,8 +74,15 @@ impl Folders {
     }
 }
 
-const TEXTS: [Setting; 6] =
-    [Setting::MAX_UPLOAD, Setting::MAX_DISK, Setting::ADVERTISE, Setting::MAP_PORT, Setting::LISTEN, Setting::HTTP];
+const TEXTS: [Setting; 7] = [
+    Setting::MAX_UPLOAD,
+    Setting::MAX_DISK,
+    Setting::ADVERTISE,
+    Setting::MAP_PORT,
+    Setting::LISTEN,
+    Setting::HTTP,
+    Setting::DOOR,
+];
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -1,5 +1,6 @@
 //! Why no other peer answers. The peer only hears nothing, but its machine and its profile can tell some causes apart.
 
+use std::net::IpAddr;
 use std::path::Path;
 
 use game::Game;
@@ -16,6 +17,11 @@ pub enum Silence {
     UdpBlocked,
     /// The DHT does.
     UdpWorks,
+    /// And shows that this peer's router changes ports, and perhaps that a friend's does too. `port` is the one to forward.
+    Symmetric {
+        port: u16,
+        friends: Option<IpAddr>,
+    },
     Unexplained,
 }
 
@@ -23,8 +29,10 @@ impl Silence {
     /// `None` if some peer answers, or none is expected to.
     pub fn of(status: &Status, dir: &Path, game: &dyn Game) -> Option<Self> {
         let profile = store::read_profile(dir, game).ok()??;
+        let protocol::SymmetricRouters { own, friends } = status.symmetric_routers;
+        let own = own && status.mapped.is_none() && status.reach != wire::Reach::Open;
         let is_deserted = match status.partners {
-            0 => profile.invite.is_some() && status.contacts == 0,
+            0 => (profile.invite.is_some() || own && friends.is_some()) && status.contacts == 0,
             partners => status.partners_down == partners,
         };
         let is_own = |invite: wire::Invite| invite.contacts.iter().all(|contact| contact.id == status.peer);
@@ -33,6 +41,7 @@ impl Silence {
             _ if lacks_network(&profile) => Self::NoNetwork,
             _ if status.hosted.is_empty() && profile.invite.is_some_and(is_own) => Self::OwnInvite,
             Some(false) => Self::UdpBlocked,
+            Some(true) if own => Self::Symmetric { port: profile.listen.port(), friends },
             Some(true) => Self::UdpWorks,
             None => Self::Unexplained,
         })
@@ -40,7 +49,7 @@ impl Silence {
 
     /// Whether friends who come online would not be heard either.
     pub fn is_at_this_end(self) -> bool {
-        matches!(self, Self::NoNetwork | Self::UdpBlocked)
+        matches!(self, Self::NoNetwork | Self::UdpBlocked | Self::Symmetric { friends: Some(_), .. })
     }
 
     pub fn sentence(self, reader: &Reader) -> String {
@@ -63,12 +72,23 @@ impl Silence {
             ),
             Self::UdpBlocked => {
                 "The DHT does not answer either, so this network most likely blocks UDP, or does not reach \
-                                 the internet. Let UDP through your firewall and router, or try another network."
+                 the internet. Let UDP through your firewall and router, or try another network. Or ask a friend to run a \
+                 door, and for a new invite."
                     .into()
             }
             Self::UdpWorks => format!(
                 "UDP works from here, so most likely your friends are offline, and this peer waits for them. If one is \
                  online, {at_their_end}."
+            ),
+            Self::Symmetric { port, friends: Some(ip) } => format!(
+                "Your router is symmetric: it changes ports. So is your friend's, at {ip}, and two of those cannot meet by \
+                 themselves. Turn on UPnP in either router, or forward UDP port {port} to this machine in yours, or have a \
+                 friend with another kind of router come online."
+            ),
+            Self::Symmetric { port, friends: None } => format!(
+                "Most likely your friends are offline, and this peer waits for them. Your router is symmetric: it changes \
+                 ports, so meeting a friend behind another router takes up to half a minute. If it takes longer, turn on \
+                 UPnP in your router, or forward UDP port {port} to this machine."
             ),
             Self::Unexplained => format!(
                 "Either your friends are offline, and this peer waits for them, or UDP does not get through. If one is \

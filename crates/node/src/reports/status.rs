@@ -24,7 +24,7 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
     sheet.section("Waiting", super::waiting::sentences(status, silence, reader).iter().flat_map(|it| wrap(it)));
     sheet.section("Updates", super::updates::sentences(status).iter().flat_map(|it| wrap(it)));
     if status.on_backup > 0 {
-        let words = "cells rest on this peer and the backup that it has founded the world on. Keep both, until others host them.";
+        let words = "cells rest on this peer and the backup that it has founded the world on. Keep both, until each has a whole group.";
         sheet.section("Backup", wrap(&format!("{} {words}", status.on_backup)));
     }
     for successor in &status.successors {
@@ -160,7 +160,7 @@ fn reach(status: &Status) -> impl Iterator<Item = String> {
         Reach::Unknown => "not known yet",
         Reach::Open => "open: anybody can call this peer",
         Reach::Cone => "behind a router through which holes can be punched",
-        Reach::Symmetric => "behind a symmetric router: only open peers are reached directly",
+        Reach::Symmetric => "behind a symmetric router: most peers behind routers are reached through a third",
     };
     let details = [
         status.through_door.as_ref().map(|door| format!("all goes through the door at {door}")),

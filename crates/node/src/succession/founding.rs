@@ -49,7 +49,7 @@ pub struct Consent {
     #[command(flatten)]
     leeway: Leeway,
     // Gains a successor of a world that could go on; there is nothing to measure. Off, since every friend is then told
-    // to leave that world, for good. Give it once they have agreed. See journal/bug-568-rehearsal.md.
+    // to leave that world, for good. Give it once they have agreed. See journal/bugs/568-rehearsal.md.
     /// With --from, even if that world is running. To try a backup out, use `rehearse` instead
     #[arg(long)]
     even_if_running: bool,
@@ -203,6 +203,18 @@ impl Founding<'_> {
              none of the members, moderators or bans, and no friend would hear of it. Let a friend found it. {}",
             self.overrule()
         );
+        let missing = refounding.missing_cells();
+        if missing > 0
+            && !self.consent.leeway.partial
+            && let Some(restoring) = store::Restoring::read(self.dir)?
+        {
+            bail!(
+                "nothing was changed, since {missing} cells are in no copy, and may still rest on {}. With that in place and this \
+                 peer running, make a backup of this world, and name it with --from. {}",
+                restoring.path.display(),
+                self.overrule()
+            );
+        }
         if let Some(objection) = refounding.objection(self.from, self.consent.leeway) {
             bail!("{objection} {}", self.overrule());
         }

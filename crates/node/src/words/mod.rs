@@ -3,3 +3,6 @@
 pub mod output;
 pub mod reader;
 pub mod text;
+
+/// `invite` says this before the link, after all its notes.
+pub const IN_A_BROWSER: &str = "To play in a browser:";

@@ -28,6 +28,7 @@ impl Setting {
     pub const ADVERTISE: Self = Self { name: "advertise", label: "Public address" };
     pub const MAP_PORT: Self = Self { name: "map-port", label: "Ask my router for a port" };
     pub const LISTEN: Self = Self { name: "listen", label: "Listen for peers at" };
+    pub const DOOR: Self = Self { name: "door", label: "Let phones and browsers in" };
     pub const HTTP: Self = Self { name: "http", label: "Serve the game at" };
 }
 

@@ -15,6 +15,8 @@ use crate::successors::one_line;
 use crate::world::{World, eventually, fresh, save};
 
 const ABROAD: CellId = CellId(7);
+/// A founder who is alone bears so many cells that nobody has asked for, the lowest first, and then waits for friends.
+const UNASKED_BIRTHS: usize = 16;
 
 /// The founder has filled some pages abroad, and gone on to another cell.
 async fn played(size: usize) -> (World, Belongings, Vec<ChunkRef>) {
@@ -190,6 +192,7 @@ async fn a_successors_cells_are_born_from_its_backup_when_needed_and_outlive_tha
     new.start(0, &["run", "--restore-from", moved.to_str().unwrap()]);
     fresh(new.client(0)).await;
     assert_eq!(pages(new.client(0), ABROAD).await, logbook);
+    assert_eq!(new.client(0).status().await.unwrap().on_backup, resting, "those born before the restart count too");
 
     for peer in 1..3 {
         move_key(&old, peer, &new, peer).await;
@@ -227,4 +230,126 @@ async fn a_damaged_chunk_comes_from_the_old_folder_if_there_is_one_and_is_otherw
     old.reconnect_in_successor(0).await;
     assert_eq!(pages(old.client(0), ABROAD).await, logbook);
     eventually("the damaged page", async || old.client(0).read(ABROAD, logbook[0].hash).await.ok()).await;
+}
+
+/// The bytes of this cell's chunks that a peer's log says it has fetched.
+fn fetched(log: &str, cell: CellId) -> u64 {
+    let notes = log.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok());
+    notes.filter(|it| it["note"] == "copied" && it["cell"] == cell.0).map(|it| it["bytes"].as_u64().unwrap()).sum()
+}
+
+/// Whom the others ask depends on who has followed by then, so the tests of `peer`'s chunks show that.
+#[tokio::test]
+async fn followers_take_a_successors_chunks_from_their_folders_of_the_old_world() {
+    const FRIENDS: usize = 13;
+    let (mut world, mut rng) = (World::founded_with(&["--cells", "100"], FRIENDS).await, wire::Rng::with_seed(1));
+    let mut islands = Vec::new();
+    for cell in (10..16).map(CellId) {
+        sail(world.client(1), cell.0).await;
+        for _ in 0..40 {
+            save(world.client(1), Action::Write { data: Data((0..15_000).map(|_| rng.u8(..)).collect()) }).await;
+        }
+        islands.push((cell, pages(world.client(1), cell).await));
+    }
+    sail(world.client(1), 50).await;
+    world.settled(0).await;
+    let (_, name) = archive_of(&world);
+    back_up(&world, &[]).await;
+    world.kill(&Vec::from_iter(0..FRIENDS)).await;
+    let mut old_hosts = Vec::new();
+    for peer in 0..FRIENDS {
+        // As in a large world, each has only the cells that it hosted.
+        let _ = fs::remove_dir_all(world.folder(peer).join("copies"));
+        fs::remove_file(world.folder(peer).with_extension("log")).unwrap();
+        let chunks = store::Chunks::of(&world.folder(peer));
+        for (cell, pages) in &islands {
+            if peer > 0 && pages.iter().all(|page| chunks.read(page.hash).unwrap().is_some()) {
+                old_hosts.push((peer, *cell));
+            }
+        }
+    }
+
+    world.start(0, &["refound", "--backup-only", "--from", &name]);
+    world.reconnect_in_successor(0).await;
+    (1..FRIENDS).for_each(|peer| world.start(peer, &["follow"]));
+    for peer in 1..FRIENDS {
+        world.reconnect_in_successor(peer).await;
+    }
+    for (cell, old) in &islands {
+        assert_eq!(&pages(world.client(1), *cell).await, old);
+    }
+    world.settled(0).await;
+    let (mut recruited, mut copied) = (0, 0);
+    for (peer, cell) in old_hosts {
+        recruited += world.client(peer).status().await.unwrap().hosted.iter().filter(|it| it.cell == cell).count();
+        copied += fetched(&world.log(peer), cell);
+    }
+    let bytes: u64 = islands.iter().flat_map(|(_, pages)| pages).map(|it| u64::from(it.len)).sum();
+    let figures = format!("{recruited} old hosts have fetched {copied} bytes, for pages of {bytes}");
+    println!("{figures}");
+    // Two groups of nine among 13 share at least four followers.
+    assert!(recruited > 2 * islands.len() && copied < bytes, "{figures}");
+}
+
+#[tokio::test]
+async fn scheduled_backups_go_on_in_a_successor_and_the_doctor_tells_when_they_fail() {
+    let (mut world, mut belongings, _) = played(1).await;
+    let (dir, name) = archive_of(&world);
+    back_up(&world, &[]).await;
+    let old = Archive::choose(&dir).unwrap();
+    world.kill(&[0]).await;
+    world.start(0, &["refound", "--backup-to", &name, "--backup-every", "5s"]);
+    world.reconnect_in_successor(0).await;
+    belongings.say(world.client(0), "in the successor".into()).await;
+    let made = || Archive::list(&dir.join("successor"));
+    let before = made();
+    eventually("two more backups", async || made().into_iter().filter(|it| !before.contains(it)).nth(1)).await;
+    assert!(old.exists() && !world.cli(0, &["doctor"]).await.out.contains("last backup"));
+
+    let mut new = World::empty();
+    move_key(&world, 0, &new, 0).await;
+    new.add(&["new", "--from", &name]).await;
+    belongings.check(new.client(0)).await;
+
+    new.kill(&[0]).await;
+    new.start(0, &["run", "--backup-to", world.folder(0).to_str().unwrap(), "--backup-every", "5s"]);
+    let complains = async || Some(new.cli(0, &["doctor"]).await).filter(|it| one_line(&it.out).contains("last backup"));
+    assert_eq!(eventually("the doctor to tell of it", complains).await.code, 1);
+}
+
+#[tokio::test]
+async fn the_old_worlds_later_backups_leave_the_one_that_a_successor_rests_on() {
+    const LAST: CellId = CellId(1900);
+    let (old, _, logbook) = played(1).await;
+    for cell in (100..=LAST.0).step_by(60) {
+        sail(old.client(0), cell).await;
+    }
+    fill_logbook(old.client(0), 20).await;
+    sail(old.client(0), 1500).await;
+    let last_logbook = pages(old.client(0), LAST).await;
+    let (dir, name) = archive_of(&old);
+    back_up(&old, &[]).await;
+    let first = Archive::choose(&dir).unwrap();
+    let mut new = World::empty();
+    move_key(&old, 0, &new, 0).await;
+    new.add(&["new", "--backup-only", "--from", &name]).await;
+    let hosted = async || Some(new.client(0).status().await.ok()?.hosted).filter(|it| it.len() >= UNASKED_BIRTHS);
+    assert!(eventually("all unasked births", hosted).await.iter().all(|it| it.cell != LAST));
+    new.kill(&[0]).await;
+    let away = dir.with_extension("away");
+    fs::rename(&dir, &away).unwrap();
+    assert_fails(new.cli(0, &["refound"]).await, 1, "may still rest on");
+    fs::rename(&away, &dir).unwrap();
+    for _ in 0..3 {
+        back_up(&old, &[]).await;
+    }
+    assert!(first.exists() && Archive::list(&dir).len() == 2, "{:?}", Archive::list(&dir));
+    new.start(0, &["run"]);
+    fresh(new.client(0)).await;
+    assert_eq!(pages(new.client(0), ABROAD).await, logbook);
+    assert_eq!(pages(new.client(0), LAST).await, last_logbook);
+
+    fs::remove_file(first.with_added_extension("kept")).unwrap();
+    back_up(&old, &["--keep", "1"]).await;
+    assert!(!first.exists());
 }

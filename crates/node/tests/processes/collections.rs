@@ -188,3 +188,55 @@ async fn a_friend_whose_disk_is_full_gives_all_that_he_has_saved() {
         assert!(logbook(world.client(0), cell).await == written, "the logbook of cell {cell} differs");
     }
 }
+
+#[tokio::test]
+async fn a_friends_false_copy_of_a_cell_that_runs_is_left_out_and_named() {
+    type Parts = (CellId, group::Checkpoint, Vec<group::Entry>, usize, Option<Vec<(wire::Index, group::LogHash)>>);
+    let (mut world, island) = (World::of(3).await, CellId(7));
+    sail(&world, 1, island).await;
+    world.settled(1).await;
+    let early = world.client(1).snapshot(island).await.unwrap();
+    say(&world, 1, "what he would leave out").await;
+    // The cell as it was before that, under an index that it has yet to reach.
+    let (cell, mut checkpoint, entries, committed, openings): Parts = wire::decode(&early).unwrap();
+    checkpoint.index.0 += 100_000;
+    let forged = wire::decode(&wire::encode(&(cell, checkpoint, entries, committed, openings))).unwrap();
+    // A round of copying that is under way would write over it.
+    world.kill(&[2]).await;
+    store::Copies::of(&world.folder(2)).keep(&forged).unwrap();
+    world.start(2, &["run"]);
+    fresh(world.client(2)).await;
+    world.settled(1).await;
+
+    let ran = world.cli(0, &["refound"]).await;
+    let named = format!("Peer {:.8}'s copies of cells 7 are left out", world.client(2).player());
+    assert!(ran.code == 0 && one_line(&ran.out).contains(&named), "{ran:?}");
+    world.reconnect_in_successor(0).await;
+    let chat = eventually("an audit", async || world.client(0).audit(island).await.ok()).await.view.chat;
+    assert!(chat.iter().any(|line| line.text == "what he would leave out"), "{chat:?}");
+}
+
+#[tokio::test]
+async fn the_founder_of_a_world_too_large_for_copies_keeps_a_recent_cut_of_it() {
+    let mut world = World::of(2).await;
+    while world.client(0).status().await.unwrap().contacts < peer::SMALL_WORLD as u32 {
+        world.join(0).await;
+    }
+    let mut visited = Vec::new();
+    for peer in 1..9 {
+        visited.push(CellId(1000 * peer as u32));
+        sail(&world, peer, visited[peer - 1]).await;
+        say(&world, peer, "since the world has grown").await;
+    }
+    let has_all = async || {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let copies = store::Copies::of(&world.folder(0)).snapshots().ok()?;
+        let has_the_line = |copy| wire::encode(copy).windows(9).any(|it| it == b"has grown");
+        let source = store::Source::open(&world.folder(0), &rules::Driftmoor).ok()?;
+        let fits = peer::backup::Survey::of(&rules::Driftmoor, source.world, &copies).ok()?.behind().is_empty();
+        (fits && visited.iter().all(|&cell| copies.iter().any(|it| it.cell == cell && has_the_line(it)))).then_some(())
+    };
+    // The first comes two minutes after the world has outgrown its copies.
+    tokio::time::sleep(std::time::Duration::from_secs(100)).await;
+    eventually("a cut in the founder's folder", has_all).await;
+}

@@ -97,6 +97,61 @@ async fn visitors_of_nearly_full_doors_lose_and_double_nothing_when_one_is_pause
     assert!(visitor(&invite, 9).await.1.is_err(), "two doors are left, and both are full");
 }
 
+#[tokio::test]
+async fn a_visitor_goes_on_through_a_door_that_opened_after_it_came() {
+    let (mut world, invite) = world_with_doors(1, "9").await;
+    let (visit, client) = visitor(&invite, 1).await;
+    let client = client.unwrap();
+    save(&client, Action::Say { text: "early".into() }).await;
+    let (invite, listen) = (world.client(0).invite().await.unwrap(), address(&world, 2).to_string());
+    world.add(&["join", &invite, "--door", &format!("http://{listen}"), "--door-listen", &listen]).await;
+    world.settled(0).await;
+    eventually("the visitor to hear of it", async || (visit.doors().len() == 2).then_some(())).await;
+    world.kill(&[1]).await;
+    save(&client, Action::Say { text: "late".into() }).await;
+    assert_eq!(door_of(&world, &visit), 2);
+}
+
+#[tokio::test]
+async fn a_visitor_whom_the_next_door_refuses_does_not_wait_for_the_one_that_has_just_fallen_silent() {
+    let (world, invite) = world_with_doors(2, "1").await;
+    world.settled(0).await;
+    let mut visitors = Vec::new();
+    for number in 1..=2 {
+        let enter = async || Some(visitor(&invite, number).await).filter(|it| it.1.is_ok());
+        visitors.push(eventually("a door with room", enter).await);
+    }
+    let visit = &visitors[0].0;
+    kill_process(world.pid(door_of(&world, visit)), Signal::STOP).unwrap();
+    // A round that waited for the silent door would end with its timeout.
+    let refusal =
+        async || visit.connect::<api::Driftmoor>().await.err().filter(|it| it.to_string().contains("no room"));
+    eventually("a round that ends with the refusal", refusal).await;
+}
+
+#[tokio::test]
+async fn a_door_whose_owner_is_banned_sends_its_visitors_on_and_takes_no_more() {
+    let (world, invite) = world_with_doors(2, "9").await;
+    world.settled(0).await;
+    let (visit, client) = visitor(&invite, 1).await;
+    let (client, door) = (client.unwrap(), door_of(&world, &visit));
+    save(&client, Action::Say { text: "before".into() }).await;
+    let ban = protocol::Moderation::Ban { players: vec![world.client(door).player()], seconds: None };
+    world.client(0).moderate(Some(ban)).await.unwrap();
+    eventually("the visitor to go on", async || (door_of(&world, &visit) != door).then_some(())).await;
+    save(&client, Action::Say { text: "after".into() }).await;
+    let (visit, client) = visitor(&invite, 2).await;
+    assert!(client.is_ok() && door_of(&world, &visit) != door);
+}
+
+#[tokio::test]
+async fn the_key_that_runs_a_door_is_told_that_it_cannot_play_through_it() {
+    let (world, invite) = world_with_doors(1, "9").await;
+    let key = store::read_identity(&world.folder(1)).unwrap().unwrap();
+    let refusal = Client::visiting(Visit::new(key, invite, "Ada")).await.err().unwrap();
+    assert!(refusal.to_string().contains("this key runs this door"), "{refusal}");
+}
+
 async fn get(door: SocketAddr, path: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(door).await.unwrap(), Vec::new());
     stream
@@ -224,7 +279,8 @@ async fn a_door_gets_a_certificate_for_a_name_or_an_address_from_an_authority_re
         return;
     }
     let mut world = World::empty();
-    let (authority, port) = (SocketAddr::new(world.ip(9).into(), 14_000), 20_000 + u16::from(world.ip(0).octets()[2]));
+    // The second door is on 127.0.0.1, so the port is below those that other tests' peers pick there.
+    let (authority, port) = (SocketAddr::new(world.ip(9).into(), 14_000), 15_000 + u16::from(world.ip(0).octets()[2]));
     let [chain, key, _] = self_signed(&world, "pebble", world.ip(9));
     let config = serde_json::json!({ "pebble": {
         "listenAddress": authority, "certificate": chain, "privateKey": key, "tlsPort": port, "certificateValidityPeriod": 30,

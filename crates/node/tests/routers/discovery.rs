@@ -3,10 +3,6 @@
 use crate::internet::{Internet, Line, eventually};
 use crate::{talk, until};
 
-/// The test's own DHT, on the backbone. A client counts only one node at each public address.
-const DHT: [&str; 5] = ["203.0.113.250", "203.0.113.251", "203.0.113.252", "203.0.113.253", "203.0.113.254"];
-const SERVE_DHT: &str = "DRIFTMOOR_TEST_SERVES_DHT";
-
 /// Both are killed, and come back at other addresses and ports.
 fn move_both(net: &mut Internet, addresses: [&str; 2], arguments: [&[&str]; 2]) {
     for house in [0, 1] {
@@ -71,22 +67,7 @@ fn a_guests_host_name_is_remembered_and_looked_up_until_it_leads_somewhere_and_g
 
 #[test]
 fn two_friends_behind_routers_meet_through_the_dht_with_no_open_peer() {
-    // The DHT must be inside the namespaces, so this test runs itself there a second time.
-    if let Some(file) = std::env::var_os(SERVE_DHT) {
-        let nodes = DHT.map(|ip| format!("{ip}:6881"));
-        let serve = |ip| mainline::Dht::builder().server_mode().bootstrap(&nodes).bind_address(ip).port(6881).build();
-        let _dht = DHT.map(|ip| serve(ip.parse().unwrap()).unwrap());
-        std::fs::write(file, nodes.join(",") + "\n").unwrap();
-        return drop(std::io::stdin().read_line(&mut String::new()));
-    }
-    let Some(mut net) = Internet::new() else { return };
-    DHT.iter().for_each(|ip| net.backbone.run(&format!("ip link set dev lo up; ip addr add {ip}/24 dev net")));
-    let file = net.folder(0).with_extension("dht");
-    let mut again = net.backbone.command(std::env::current_exe().unwrap().to_str().unwrap());
-    again.args(["--exact", std::thread::current().name().unwrap()]).env(SERVE_DHT, &file);
-    let _dht = crate::internet::Process::quiet(again);
-    let nodes = eventually("the DHT", || Some(std::fs::read_to_string(&file).ok()?.strip_suffix('\n')?.to_owned()));
-
+    let Some((mut net, nodes)) = crate::dht::internet_with_a_dht() else { return };
     let dht = ["--dht", &nodes];
     let (founder, mut said) = (net.settle(Line::PortRestricted, &[&["new"], &dht[..]].concat()), Vec::new());
     net.settle(Line::PortRestricted, &[&["join", &net.invite(founder)], &dht[..]].concat());

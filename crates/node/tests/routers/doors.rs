@@ -3,7 +3,7 @@
 use crate::internet::{Internet, Line};
 use crate::{talk, until};
 
-const NO_UDP: &str =
+pub const NO_UDP: &str =
     "nft 'table inet wall { chain out { type filter hook output priority 0; meta l4proto udp drop; }; }'";
 
 #[test]

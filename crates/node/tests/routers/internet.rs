@@ -87,6 +87,8 @@ pub struct House {
 pub struct Internet {
     pub houses: Vec<House>,
     pub backbone: Namespace,
+    /// They run until the end.
+    pub servers: Vec<Process>,
     root: TempDir,
 }
 
@@ -107,7 +109,12 @@ impl Internet {
             std::io::Write::write_all(&mut std::io::stderr(), words.as_bytes()).unwrap();
             return None;
         };
-        Some(Self { houses: Vec::new(), backbone, root: TempDir::with_prefix("driftmoor-").unwrap() })
+        Some(Self {
+            houses: Vec::new(),
+            backbone,
+            servers: Vec::new(),
+            root: TempDir::with_prefix("driftmoor-").unwrap(),
+        })
     }
 
     /// Builds a house, whose outside address ends in its number plus one.

@@ -1,10 +1,13 @@
 //! Real peers behind the kernel's own NAT, on uplinks of 3 Mbit/s. No peer is told anything of its network.
 
 mod addresses;
+mod dht;
 mod discovery;
 mod doors;
+mod five_friends;
 mod internet;
 mod narrow_path;
+mod punching;
 mod silence;
 
 use api::Status;

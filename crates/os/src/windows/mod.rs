@@ -3,6 +3,7 @@
 #![expect(unsafe_code)]
 
 mod files;
+mod firmware;
 mod registry;
 mod security;
 mod stop;
@@ -18,6 +19,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 pub use files::*;
+pub use firmware::hardware;
 pub use registry::Volatile;
 pub use security::{cure_for_exposure, have_one_owner};
 pub use stop::StopRequests;
@@ -80,10 +82,6 @@ pub fn ignore_icmp_errors(socket: &UdpSocket) {
 pub fn set_option(socket: &UdpSocket, (level, name, value): (i32, i32, i32)) {
     // SAFETY: the socket is open, and the value is as long as is said.
     unsafe { setsockopt(socket.as_raw_socket() as usize, level, name, (&raw const value).cast(), 4) };
-}
-
-pub fn hardware() -> Vec<String> {
-    Vec::new()
 }
 
 pub fn default_gateway() -> Option<Ipv4Addr> {

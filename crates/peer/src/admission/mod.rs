@@ -18,7 +18,7 @@
 //! | [`gossip`] | Spreads expulsions. |
 //!
 //! Clients' requests are in `peer::invites`, and `peer::standing` tells the rest of the peer.
-//! The cell's part is in `cell::invites` and `coordinator::invites`. `docs/INVITATIONS.md` tells it for players, and
+//! The cell's part is in `cell::invites` and `coordinator::invites`. `docs/RUNNING-A-WORLD.md` tells it for players, and
 //! `journal/invitations.md` has the alternatives.
 
 mod applicant;

@@ -37,17 +37,17 @@ enum Sighting<'a> {
 
 /// What a search has found.
 #[derive(Default)]
-struct Choice {
+pub(super) struct Choice {
     /// The cells that go back, each with its log up to there. `None` stands for the time before its birth.
-    set_back: BTreeMap<CellId, Option<Snapshot>>,
+    pub set_back: BTreeMap<CellId, Option<Snapshot>>,
     /// By their sources, which may have forgotten them.
-    under_way: Vec<(CellId, TransferNumber, CellId, Traveller)>,
+    pub under_way: Vec<(CellId, TransferNumber, CellId, Traveller)>,
     /// The copies that it is made of.
-    copies: BTreeSet<(CellId, Age)>,
+    pub copies: BTreeSet<(CellId, Age)>,
 }
 
 impl Survey {
-    /// As [`of`](Self::of), but at the latest consistent cut. If the copies have none, the newest stay.
+    /// As [`of`](Self::of), but at the latest consistent cut. If the copies have none, as [`of_newest`](Self::of_newest).
     pub fn of_fitting<'a>(
         rules: &'static dyn Game,
         world: World,
@@ -62,13 +62,13 @@ impl Survey {
         for keeps_avatars in [true, false] {
             if let Some(cut) = Search::of(&survey, &snapshots)?.run(keeps_avatars) {
                 survey.go_back_to(cut)?;
-                break;
+                return Ok(survey);
             }
         }
-        Ok(survey)
+        survey.or_at_images(&snapshots)
     }
 
-    fn go_back_to(&mut self, Choice { set_back, under_way, copies }: Choice) -> Result<(), UnreadableCell> {
+    pub(super) fn go_back_to(&mut self, Choice { set_back, under_way, copies }: Choice) -> Result<(), UnreadableCell> {
         let overtaken = self.states().flat_map(|state| self.overtaken_by(state));
         let mut beyond = Beyond {
             behind: overtaken.filter(|cell| self.cells.contains_key(cell)).collect(),
@@ -105,6 +105,12 @@ impl Survey {
     /// Whether some copy is from before this cell's birth. Otherwise it may have come whole from an earlier world.
     pub(super) fn shows_unborn(&self, cell: CellId) -> bool {
         tree::parent(cell).is_some_and(|parent| self.unborn.contains(&cell) || self.shows_unborn(parent))
+    }
+
+    /// The cells that are set back, each with its end in the cut, and those that have taken what no copy has sent.
+    pub fn held_back(&self) -> BTreeSet<(CellId, Option<Index>)> {
+        let set_back = self.beyond.states.keys().map(|&cell| (cell, self.cells.get(&cell).map(|it| it.log.end())));
+        set_back.chain(self.ahead().map(|state| (state.id(), None))).collect()
     }
 
     /// Whether a copy that ends there has more of its cell than the cut does. Any may help, if there is no cut.

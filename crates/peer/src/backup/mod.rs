@@ -18,7 +18,7 @@
 //! 1. A copy that has taken a transfer which the source's copy never sent is **ahead**.
 //! 2. Every chain of transfers from beyond the copies back into them ends in a copy that is ahead. So its vector clock
 //!    names each outdated cell. If it has none (`cell/past.rs`), every cell with a lower Lamport clock may be one,
-//!    but for the images of a backup: of those only the cells that missed it are.
+//!    so the world goes back to the images of a late cut (`images`): of those only the cells that missed it are.
 //!
 //! A log's last entries may have been committed, and their players told so, without its knowing. So they count, unless the
 //! cell is outdated. If they never were committed, they are a future that nothing else contradicts.
@@ -28,6 +28,7 @@ mod collection;
 mod cut;
 mod digest;
 mod erased;
+mod images;
 mod inbox;
 mod patch;
 mod refound;

@@ -180,6 +180,18 @@ impl Survey {
         state.border.last_taken().filter(|&(from, departure)| !self.has(from, departure)).map(|(from, _)| from)
     }
 
+    /// The names of the things that the cells' logs show to be used up. The `outdated` count as far as they are committed.
+    pub(super) fn used_up(&self, outdated: &BTreeSet<CellId>) -> BTreeSet<Bytes> {
+        let mut names = BTreeSet::new();
+        for (cell, Newest { log, .. }) in &self.cells {
+            let kept = if outdated.contains(cell) { log.committed } else { log.entries.len() };
+            let (entries, out) = (log.entries.iter().take(kept), &mut Applied::default());
+            State::replay(self.rules, &self.world, Planted::default(), &log.checkpoint, entries, out);
+            names.extend(out.events.iter().flat_map(|it| self.rules.used_up(&it.event)));
+        }
+        names
+    }
+
     /// The copies that have taken such a transfer.
     pub(super) fn ahead(&self) -> impl Iterator<Item = &State> {
         self.states().filter(|state| self.overtaken_by(state).next().is_some())

@@ -1,5 +1,6 @@
 //! Random histories, copied at random times, and judged by the ledger that the checker uses.
 
+mod images;
 mod misfits;
 mod survival;
 
@@ -41,6 +42,17 @@ struct Log {
     latest: Snapshot,
 }
 
+impl Log {
+    fn take_a_checkpoint(&mut self) {
+        let Self { state, latest, .. } = self;
+        let (epoch, index, _) = latest.age();
+        let (state, chunks) = state.checkpoint();
+        let openings = latest.checkpoint.openings_with(&latest.entries);
+        latest.checkpoint = Checkpoint { index, epoch, openings, state, chunks, ..latest.checkpoint.clone() };
+        (latest.entries, latest.committed) = (Vec::new(), 0);
+    }
+}
+
 impl History {
     fn new(seed: u64, vector_clocks: bool) -> Self {
         let world = World { admission: wire::Admission::Relaxed, sandbox: true, ..World::new([1; 32], seed, CELLS) };
@@ -74,12 +86,8 @@ impl History {
         latest.entries.push(entry);
         latest.committed += 1;
         copies.push(Snapshot { committed: latest.committed.saturating_sub(self.rng.usize(..4)), ..latest.clone() });
-        if latest.entries.len() == 8 {
-            let (epoch, index, _) = latest.age();
-            let (state, chunks) = state.checkpoint();
-            let openings = latest.checkpoint.openings_with(&latest.entries);
-            latest.checkpoint = Checkpoint { index, epoch, openings, state, chunks, ..latest.checkpoint.clone() };
-            (latest.entries, latest.committed) = (Vec::new(), 0);
+        if latest.entries.len() >= 8 {
+            self.cells[at].take_a_checkpoint();
         }
     }
 
@@ -272,6 +280,37 @@ fn copies_of_any_ages_give_each_avatar_once_and_no_item_twice_or_beside_what_it_
         let figures = format!("kept {kept} of {copied} things; {lossless} worlds emptied no cell, and {lossy} some");
         assert!(lossless > 100 && lossy > 1000 && kept > copied / 3, "{figures}");
     }
+}
+
+#[test]
+fn the_losses_name_every_cell_and_avatar_that_is_emptied_and_none_that_keeps_anything() {
+    let mut gone = 0;
+    for seed in 0..200 {
+        let mut history = History::new(seed, seed % 2 == 0).play(STEPS);
+        for round in 0..5 {
+            let copies = history.some_copies();
+            let (survey, new) =
+                (Survey::of_fitting(&Driftmoor, history.world, &copies).unwrap(), history.refound(&copies));
+            let is_named = |cell, place| match place {
+                Place::Avatar(Who::Player(player)) if new.losses.emptied_avatars.contains(&player) => true,
+                _ => new.losses.emptied_cells.contains(&cell),
+            };
+            let mut kept = BTreeSet::new();
+            for (&cell, state) in &new.cells {
+                for (item, place) in ledger(state).items {
+                    assert!(!is_named(cell, place), "seed {seed}, round {round}: {} is kept", item.id);
+                    kept.insert(item.id);
+                }
+            }
+            for state in survey.states() {
+                for (item, place) in ledger(state).items.into_iter().filter(|(item, _)| !kept.contains(&item.id)) {
+                    assert!(is_named(state.id(), place), "seed {seed}, round {round}: {} is gone unsaid", item.id);
+                    gone += 1;
+                }
+            }
+        }
+    }
+    assert!(gone > 1000, "only {gone} items are gone");
 }
 
 #[test]

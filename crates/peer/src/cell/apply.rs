@@ -42,6 +42,9 @@ impl State {
         }
         self.game.set_era(Era::of(entry.epoch));
         self.play(setting, None, |game, effects| game.advance(tick, effects));
+        if setting.planted.has(Bug::PanicInRules) && self.proposals % 8 == 7 {
+            guard::fail("advance", "planted");
+        }
         self.border.expire_reservations(self.game.tick());
         for command in commands {
             self.obey(setting, command);

@@ -18,7 +18,7 @@ use super::redaction::redact_state;
 use super::{Command, Setting, State};
 
 /// A backup whose image has been pushed out by later ones begins again.
-const MAX_IMAGES: usize = 4;
+pub(crate) const MAX_IMAGES: usize = 4;
 /// Twice what the largest world takes on a home's line.
 const KEPT_TICKS: u64 = 20 * 3600 * Tick::PER_SECOND;
 const PIECE: usize = 64 << 10;
@@ -117,6 +117,10 @@ impl Cuts {
 impl State {
     pub fn cut(&self) -> Cut {
         self.additions.cuts.number
+    }
+
+    pub fn images(&self) -> &[Image] {
+        &self.additions.cuts.images
     }
 
     pub fn image(&self, cut: Cut) -> Option<&Image> {

@@ -8,7 +8,7 @@ use protocol::Tag;
 use serde::{Deserialize, Serialize};
 use wire::{Contact, Hash, PlayerId, encode};
 
-use super::{Fact, Mail, Setting, State};
+use super::{Fact, Login, Mail, Setting, State};
 
 /// Far more threads than are posted in, in one cell, while a post is under way.
 const MAX_THREADS: usize = 256;
@@ -23,6 +23,8 @@ pub(crate) struct Posting {
     /// The nonce of the sender's login.
     pub run: [u8; 8],
     pub stamp: Stamp,
+    /// That login, unless the run has yet to make it.
+    pub login: Option<Login>,
 }
 
 /// The threads that were last posted in, the oldest first.
@@ -60,6 +62,12 @@ impl Threads {
 }
 
 impl State {
+    /// The later login, if the sender's avatar is in this very cell and has had one.
+    pub fn login_that_fences(&self, from: PlayerId, posting: &Posting) -> Option<Login> {
+        let (_, session) = self.session(from)?;
+        session.login.fences(posting.login?).then_some(session.login)
+    }
+
     /// The stamp without which this posting would not be taken now. A repeat needs none, and a read mark undoes nothing.
     pub fn stamp_lacked(&self, from: PlayerId, posting: &Posting) -> Option<Stamp> {
         let needs_one = !posting.mail.is_read_mark() && !self.has_had(from, &posting.mail);
@@ -69,6 +77,10 @@ impl State {
     pub(super) fn take_posting(&mut self, setting: &mut Setting, from: Contact, serial: Tag, posting: &Posting) {
         let mail = &posting.mail;
         if !self.homed.contains_key(&mail.to) || !mail.is_from(from.id, setting.world) {
+            return;
+        }
+        // The login may have been logged and not yet applied when the coordinator looked. The next copy is told of it.
+        if self.login_that_fences(from.id, posting).is_some() {
             return;
         }
         if let Some(stamp) = self.stamp_lacked(from.id, posting) {
@@ -84,5 +96,38 @@ impl State {
             }
         }
         setting.out.facts.push(Fact::Posted(from, serial, breach));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use group::{Entry, Payload};
+    use rules::{Action, Driftmoor};
+    use wire::{Epoch, Identity, Planted, Tick, World};
+
+    use super::*;
+    use crate::cell::{Applied, Command, Instance, NOWHERE, Proposal, Start, tree};
+
+    #[test]
+    fn a_post_does_not_land_after_a_later_login_in_the_same_log() {
+        let world = World { admission: wire::Admission::Relaxed, ..World::new([1; 32], 2, 2) };
+        let ada = Identity::from_secret([3; 32]);
+        let (player, cell) = (Contact::new(ada.id(), NOWHERE), tree::home_of(&world, ada.id()));
+        let (old, new) = (Login::new(1, [1; 8]), Login::new(2, [2; 8]));
+        let lands_after = |login| {
+            let mail = Mail::signed(&ada, &world, ada.id(), encode(&Action::Forget { friend: ada.id() }), 1);
+            let posting = Posting { mail: mail.clone(), run: old.nonce, stamp: Stamp::default(), login: Some(old) };
+            let commands = vec![
+                Command::OldRegister { player, login: old, start: Start { name: "Ada".into(), cell, beside: None } },
+                Command::OldLogin { player, login, asked: 1 },
+                Command::Post(player, 0, Box::new(posting)),
+            ];
+            let entry =
+                Entry { epoch: Epoch(1), payload: Payload::Data(encode(&Proposal { tick: Tick(0), commands })) };
+            let mut state = State::new(Instance::create(&Driftmoor, &world, cell));
+            state.apply(&world, Planted::default(), &entry, &mut Applied::default()).unwrap();
+            state.has_had(ada.id(), &mail)
+        };
+        assert_eq!([old, new].map(lands_after), [true, false]);
     }
 }

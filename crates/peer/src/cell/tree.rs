@@ -5,7 +5,7 @@ use std::ops::Range;
 use wire::{CellId, Hash, PlayerId, World};
 
 /// Born with the world.
-pub(crate) const ROOT: CellId = CellId(0);
+pub const ROOT: CellId = CellId(0);
 
 /// Wide, so that no cell of 200,000 is more than two births from the root. A child costs its parent three bytes.
 const CHILDREN: u32 = 512;

@@ -80,7 +80,10 @@ impl Chunks {
         missing.sort();
         missing.dedup();
         holders.retain(|holder| holder.id != net.me.id);
-        let copy = Copy { cell, missing, turn: net.rng.usize(..=holders.len()), holders, ahead, witness, lacks };
+        let mut copy = Copy { cell, missing, turn: net.rng.usize(..=holders.len()), holders, ahead, witness, lacks };
+        if let Some(others) = self.begin_detour(net, &copy) {
+            copy.holders = others;
+        }
         // Among equals, what is nearly done is finished first.
         let need = |copy: &Copy| (copy.ahead, copy.missing.len());
         self.copies.insert(self.copies.partition_point(|other| need(other) <= need(&copy)), copy);
@@ -93,15 +96,30 @@ impl Chunks {
         // The more urgent may queue for longer, and so keep the less urgent of their class out.
         let least_urgent = if class == Class::Rescue { ENDANGERED - 1 } else { GROUP_SIZE - 1 };
         let is_slow = net.links.wait(net.now, class) > BUSY * (1 + least_urgent.saturating_sub(ahead).min(3) as u32);
-        let busy = to.id != net.me.id && is_slow;
+        let busy = to.id != net.me.id && (is_slow || !self.serving.allows(net.now, ahead));
         if busy || !self.read(net, hash, Reader::Peer(to, class)) {
             let holds = self.is_present(hash);
+            // The copies that a world keeps while it is small are not known here.
+            // What the disk finds among them is served when it is asked for again.
+            if self.known.get(&hash).is_none() && self.readers.is_empty() {
+                self.look_again(net, hash);
+            }
             net.send(&to, Message::Chunk(hash, if holds { ChunkTalk::Busy } else { ChunkTalk::Lack }));
+        } else if let Some(chunk) = self.known.get(&hash).filter(|_| to.id != net.me.id) {
+            self.serving.charge(net, chunk.len);
         }
     }
 
     pub fn on_answer(&mut self, net: &mut Net, from: Contact, hash: Hash, talk: ChunkTalk, body: &Blob) {
         let asked = self.asked.extract_if(.., |ask| ask.chunk.hash == hash && ask.holder.id == from.id).count() > 0;
+        if asked && self.ancestor.is_some() && !matches!(talk, ChunkTalk::Busy) {
+            let has_it = matches!(talk, ChunkTalk::Have) && body.name().hash == hash;
+            self.on_old_hosts_answer(net.now, from.id, hash, has_it);
+        }
+        if asked && !matches!(talk, ChunkTalk::Have) {
+            // The time that was kept for the chunk is free again.
+            self.asking.free_at = net.now;
+        }
         // One that was only slow may have the only logs of other frozen cells, and not stay until it is forgiven.
         let is_needed = |copy: &Copy| copy.witness.is_none() && copy.holders.iter().any(|it| it.id == from.id);
         if !asked && matches!(talk, ChunkTalk::Have) && self.copies.iter().any(is_needed) {
@@ -147,6 +165,7 @@ impl Chunks {
 
     pub fn tend(&mut self, net: &mut Net) {
         let now = net.now;
+        self.tend_detours(net);
         self.shunned.retain(|shun| shun.until > now);
         for ask in self
             .asked
@@ -193,6 +212,7 @@ impl Chunks {
                 net.links.seems_direct(holder)
                     && net.standing(holder.id) == Standing::Up
                     && !net.vitals(holder.id).is_strained()
+                    && !net.links.knows_starved(now, holder.id)
             };
             let is_shunned = |holder: &Contact| self.shunned.iter().any(|shun| shun.holder == holder.id);
             let has_failed =
@@ -230,6 +250,9 @@ impl Chunks {
                 if is_full && copy.ahead != AWAITED || self.asked.len() >= MAX_ASKED || engaged || !answers {
                     continue;
                 }
+                if !self.asking.allows(now, copy.ahead) {
+                    break;
+                }
                 let is_second_best = outclassed.is_some_and(|it| it.id == holder.id)
                     || is_choosy && !is_good(net, holder)
                     || stays_direct && !net.links.seems_direct(holder);
@@ -256,10 +279,12 @@ impl Chunks {
                 let Some(&chunk) = askable.find(|it| !is_second_best || is_rare(it)).or_else(raced) else {
                     if copy.lacks.is_empty() { break } else { continue }
                 };
+                self.asking.charge(net, chunk.len);
                 self.asked.push(Ask { chunk, holder: *holder, due: now + ASK_PATIENCE });
                 net.send(holder, Message::Chunk(chunk.hash, ChunkTalk::Want { ahead: copy.ahead }));
             }
         }
-        self.wake = (!self.copies.is_empty()).then(|| now + SHUN);
+        let paced_until = if self.asking.free_at > now { self.asking.free_at } else { Time::NEVER };
+        self.wake = (!self.copies.is_empty()).then(|| paced_until.min(now + SHUN));
     }
 }

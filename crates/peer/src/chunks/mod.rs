@@ -3,8 +3,10 @@
 //! A chunk that nothing needs any more is kept for a while. A member that was shed wrongly, or that comes back
 //! tomorrow, then takes its seat again for the price of what has changed.
 
+mod ancestor;
 mod fetch;
 mod losses;
+mod pace;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -49,12 +51,15 @@ pub(crate) struct Chunks {
     recount: bool,
     asked: Vec<Ask>,
     window: window::Window,
+    asking: pace::Pace,
+    serving: pace::Pace,
     /// When a chunk of an endangered cell last came.
     rescued_at: Option<Time>,
     /// Until then the endangered cells go last, because none of their holders has answered.
     rescues_yield_until: Option<Time>,
     shunned: Vec<Shun>,
     pub losses: Losses,
+    ancestor: Option<ancestor::Ancestor>,
     wake: Option<Time>,
 }
 
@@ -205,6 +210,12 @@ impl Chunks {
         self.copies.iter().filter(|copy| counts(copy.cell)).map(|copy| copy.missing.len()).sum()
     }
 
+    /// How long the processor will take over the copies that are under way.
+    pub fn processor_backlog(&self, net: &Net) -> Duration {
+        let missing = self.copies.iter().flat_map(|copy| &copy.missing);
+        pace::time_to_copy(net, missing.fold(0, |bytes, chunk| chunk.len.saturating_add(bytes)))
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.stored_bytes
     }
@@ -223,6 +234,11 @@ impl Chunks {
     pub fn room_to_pin(&self, chunks: &[ChunkRef]) -> u64 {
         let unpinned = chunks.iter().filter(|chunk| self.known.get(&chunk.hash).is_none_or(|known| known.pins == 0));
         unpinned.map(|chunk| Limits::on_disk(chunk.len.into())).sum()
+    }
+
+    /// The same, but nothing for those that are here.
+    pub fn room_to_fetch(&self, chunks: &[ChunkRef]) -> u64 {
+        self.room_to_pin(&Vec::from_iter(chunks.iter().copied().filter(|chunk| !self.has(chunk.hash))))
     }
 
     /// Keeps these chunks, present or not, until as many calls of `unpin`.
@@ -343,7 +359,7 @@ impl Chunks {
 
     /// Returns false if the chunk is not here, or too many are being read.
     pub fn read(&mut self, net: &mut Net, hash: Hash, reader: Reader) -> bool {
-        let present = self.is_present(hash);
+        let present = self.is_present(hash) || self.ancestor.is_some() && matches!(reader, Reader::Peer(..));
         // Those that wait for a chunk to be written may wait for ever, so they are counted apart.
         let alike = self.readers.iter().filter(|(other, _)| self.has(**other) == self.has(hash));
         if !present || alike.map(|(_, readers)| readers.len()).sum::<usize>() >= MAX_READS {
@@ -374,7 +390,12 @@ impl Chunks {
             net.signals.push_back(Signal::ChunkLost(hash));
         }
         if let Some(found) = contents.filter(|_| !self.has(hash) && !self.is_held(hash)) {
+            self.pin(&[found.name()]);
             self.store(net, found.name(), found.clone());
+            self.unpin(net.now, &[found.name()]);
+        }
+        if contents.is_none() && self.ancestor.is_some() {
+            self.wake = Some(net.now);
         }
         let mut attachments = Vec::new();
         for reader in self.readers.remove(&hash).unwrap_or_default() {

@@ -39,6 +39,8 @@ const RUSH_LASTS: Duration = Duration::from_secs(3);
 /// What an offer that is put off costs, with its acknowledgments, and the share that repeats of such offers may take.
 const PUT_OFF_BYTES: usize = 250;
 const PUT_OFF_SHARE: u64 = 3;
+/// A traveller whose source gives up sooner would be sent a view for nothing.
+const TIME_TO_ANSWER: Duration = Duration::from_millis(150);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 /// More than the strongest home lets in before their sources give up.
 const MAX_WAITING: usize = 256;
@@ -71,6 +73,8 @@ struct Waiting {
     offer: Message,
     since: Time,
     until: Time,
+    /// When its source gives up. It may have waited for an earlier coordinator.
+    deadline: Time,
 }
 
 impl Arrivals {
@@ -104,7 +108,7 @@ impl Coordinator {
     /// It comes before anybody asks whether `teller` speaks for the source, since that asking is a large part of the cost.
     pub fn puts_off(&mut self, desk: &mut Desk, teller: Contact, offer: &Message) -> bool {
         let &Message::Request(_, CellRequest::FromCell { from: source, ref body, .. }) = offer else { return false };
-        let &CellMessage::Offer { player, vitals, .. } = body else { return false };
+        let &CellMessage::Offer { player, vitals, left_ms, .. } = body else { return false };
         if self.admits(desk, player.id, teller.id) {
             return false;
         }
@@ -114,7 +118,8 @@ impl Coordinator {
         // Thousands that all came again at once would leave room for nothing else. One that would give up before its turn takes none.
         turns.add(net.now, net.time_to_send(PUT_OFF_BYTES, PUT_OFF_SHARE), GIVE_UP + LATELY / 8);
         let (since, until) = (net.now, net.now + wait + OFFER_AGAIN);
-        let new = Waiting { teller, source, player, vitals, offer: offer.clone(), since, until };
+        let deadline = net.now + GIVE_UP.min(Duration::from_millis(left_ms.into()));
+        let new = Waiting { teller, source, player, vitals, offer: offer.clone(), since, until, deadline };
         match waiting.iter().position(|it| (it.player.id, it.teller.id) == (player.id, teller.id)) {
             Some(at) => waiting[at] = Waiting { since: waiting[at].since, ..new },
             None => waiting.extend((waiting.len() < MAX_WAITING).then_some(new)),
@@ -146,14 +151,14 @@ impl Coordinator {
         self.arrivals.debt = (owed.saturating_sub(self.share_in(&desk.env.net, now - since)), now);
         let arrivals = &mut self.arrivals;
         while arrivals.admitted.pop_front_if(|it| now - it.0 >= LATELY).is_some() {}
-        arrivals.waiting.retain(|it| now < it.until && now - it.since < GIVE_UP - OFFER_AGAIN);
+        arrivals.waiting.retain(|it| now < it.until && now + TIME_TO_ANSWER < it.deadline);
         arrivals.is_rush = now < arrivals.rush_until;
         self.mind_a_sag(desk);
         while !self.arrivals.is_idle() && self.has_room(&desk.env.net) {
             let Arrivals { waiting, admitted, .. } = &mut self.arrivals;
             // Sources take turns, so that one who invents travellers holds up nobody else's.
             let served = |at: &usize| admitted.iter().filter(|it| it.2 == waiting[*at].teller.id).count();
-            let next = (0..waiting.len()).min_by_key(served).unwrap_or_default();
+            let next = (0..waiting.len()).min_by_key(|at| (served(at), waiting[*at].deadline)).unwrap_or_default();
             let Waiting { teller, source, player, offer, .. } = waiting.remove(next);
             self.admit(desk, player.id, teller.id);
             let proven = desk.env.routes.screen(&mut desk.env.net, source, teller, offer);

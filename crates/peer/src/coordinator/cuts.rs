@@ -28,7 +28,8 @@ impl Coordinator {
 
     /// What an entry with these commands needs. It changes nothing if one that is not yet applied has it too.
     pub(super) fn cut_for(&self, desk: &Desk, commands: &[Command]) -> Option<Command> {
-        let number = imports_among(commands).map(|import| import.cut).fold(self.cutting.told, Cut::max);
+        let imports = imports_among(commands).filter(|_| !desk.env.planted.has(wire::Bug::IgnoreCutOfImports));
+        let number = imports.map(|import| import.cut).fold(self.cutting.told, Cut::max);
         (number > desk.state.cut()).then(|| Command::Cut { number, after: desk.group.last_index() })
     }
 

@@ -19,7 +19,7 @@ use crate::net::Net;
 use crate::sizes::CROWD;
 
 /// The share of the uplink that one cell's drafts may take, in percent.
-const SHARE: u64 = 20;
+pub(super) const SHARE: u64 = 20;
 const BURST: Duration = Duration::from_millis(500);
 /// A contact is longer than an entry, so the watchers are named only when they change, and this often in case that was lost.
 const NAME_AGAIN: Duration = Duration::from_secs(4);
@@ -200,6 +200,9 @@ impl Coordinator {
         (voter, place): (&Contact, u8),
         message: &group::Message,
     ) {
+        if message.is_unhurried() {
+            return;
+        }
         let notice = |index| match self.drafts.open.iter().find(|it| it.index == index) {
             Some(open) => Some((index, open.key.as_ref().map(|key| key.share(place)), open.incarnations)),
             None => self.drafts.strangers.iter().any(|&(with, _)| with == index).then_some((index, None, None)),

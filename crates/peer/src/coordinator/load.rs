@@ -141,6 +141,7 @@ impl Coordinator {
         match self.traffic.lagging > 0 {
             true if since.is_some_and(|since| net.now - since >= SLOW_REPAIR) => Reserve::Most,
             false if !is_pouring_in && self.audience.len() >= CROWD => Reserve::Least,
+            true if !is_pouring_in && self.audience.len() >= CROWD => Reserve::Little,
             _ => Reserve::Some,
         }
     }

@@ -4,23 +4,14 @@ use protocol::Tag;
 use wire::{Contact, PlayerId};
 
 use super::{Coordinator, Desk, Question, Repeatable};
-use crate::cell::{Command, Login, Mail, Posting};
+use crate::cell::{Command, Mail, Posting};
 use crate::message::Answer;
 
 impl Coordinator {
-    pub(super) fn on_mail(
-        &mut self,
-        desk: &mut Desk,
-        from: Contact,
-        serial: Tag,
-        posting: Box<Posting>,
-        login: Option<Login>,
-    ) {
+    pub(super) fn on_mail(&mut self, desk: &mut Desk, from: Contact, serial: Tag, posting: Box<Posting>) {
         let net = &mut desk.env.net;
-        if let Some((_, session)) = desk.state.session(from.id)
-            && login.is_some_and(|login| session.login.fences(login))
-        {
-            return net.answer(&from, self.cell, Answer::Fenced(session.login));
+        if let Some(login) = desk.state.login_that_fences(from.id, &posting) {
+            return net.answer(&from, self.cell, Answer::Fenced(login));
         }
         if let Some(stamp) = desk.state.stamp_lacked(from.id, &posting) {
             return net.answer(&from, self.cell, Answer::Unstamped(serial, stamp));

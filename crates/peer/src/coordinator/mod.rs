@@ -78,7 +78,7 @@ const FULL_QUEUE: usize = 4096;
 const SUSPECT_LATENESS: Duration = Duration::from_millis(150);
 const MAX_AUDITS: usize = 16;
 /// Nobody knows where a rush will end, and an arrival costs as much as a hundred actions. So it is taken for a large crowd.
-const RUSH_FORECAST: usize = 1000;
+pub(crate) const RUSH_FORECAST: usize = 1500;
 
 /// What a coordinator works with.
 pub(crate) struct Desk<'a> {
@@ -198,7 +198,7 @@ impl Coordinator {
             net.links.lateness(now, it.contact.id) >= SUSPECT_LATENESS
                 || net.site(it.contact.id).computing_ms(players) > 0
         };
-        if players >= CROWD && desk.group.config().voters().any(is_late) {
+        if players >= CROWD && !net.processor.is_proven(now) && desk.group.config().voters().any(is_late) {
             net.doubt_processor(players as u32 * pacing::CALL_DATAGRAMS);
         }
         let mut coordinator = Self {
@@ -265,6 +265,10 @@ impl Coordinator {
         self.audience.forecast().max(RUSH_FORECAST * usize::from(self.arrivals.is_rush))
     }
 
+    pub fn is_full(&self, now: Time) -> bool {
+        self.throttle.is_full(now)
+    }
+
     pub fn stream_kbit(&self) -> u32 {
         self.audience.stream_kbit
     }
@@ -295,7 +299,7 @@ impl Coordinator {
         match request {
             // Only a peer with altered code sends these.
             CellRequest::Act { action, .. } if desk.env.game.check_length(&action, false).is_err() => {}
-            CellRequest::Mail(_, it, _) if desk.env.game.check_length(&it.mail.action, true).is_err() => {}
+            CellRequest::Mail(_, it) if desk.env.game.check_length(&it.mail.action, true).is_err() => {}
             CellRequest::Act { login, key, sequence, action, is_astray, is_repeat, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
                 if let Some(way) = way.filter(|_| desk.state.session(from.id).is_some())
@@ -338,7 +342,7 @@ impl Coordinator {
             CellRequest::Audit(tag) => self.ask(now, from, Question::Audit(tag)),
             CellRequest::Snapshot(tag) => self.on_snapshot_request(&desk.env.net, from, tag),
             CellRequest::Cut(tag, cut) => self.on_cut_request(desk, from, tag, cut),
-            CellRequest::Mail(serial, mail, login) => self.on_mail(desk, from, serial, mail, login),
+            CellRequest::Mail(serial, mail) => self.on_mail(desk, from, serial, mail),
             CellRequest::Thaw(ward, ThawTalk::Ask) if ward == self.cell => {
                 if desk.group.config().on_peer(from.id).is_some() {
                     self.propose_by = now;
@@ -372,6 +376,8 @@ impl Coordinator {
         let net = &desk.env.net;
         let hint = match &body {
             CellMessage::Offer { .. } | CellMessage::Moved(..) | CellMessage::Hello => net.hint_of(desk.group),
+            // A source that a signpost has sent has put off hearing witnesses.
+            CellMessage::Reserved { is_crowded: true, .. } if net.is_large_world() => net.hint_of(desk.group),
             // A new avatar comes without an offer.
             CellMessage::Deliver(delivery, _) if delivery.traveller.session.crossings == 0 => net.hint_of(desk.group),
             _ => Hint::of_coordinator(self.epoch, net.me),

@@ -7,7 +7,7 @@ use wire::{Contact, Time, encode};
 use super::imports::{countersign, withhold_unvouched};
 use super::pacing::{Pacing, entry_beside_relief};
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
-use crate::cell::{Command, Proposal};
+use crate::cell::{Command, Export, Proposal};
 use crate::net::Net;
 use crate::sizes::TICK_EVERY;
 
@@ -75,6 +75,25 @@ impl Coordinator {
         self.propose_by.min(ticking).max(opens_at(&self.pacing, &desk.env.net))
     }
 
+    /// Whether nobody waits for this entry: it is a quiet cell's mere tick, or only tidies up after a crossing.
+    fn can_wait(&self, desk: &Desk, proposal: &Proposal) -> bool {
+        let net = &desk.env.net;
+        // Among a few there is no other write to share, and a starved peer is late enough.
+        if !self.questions.is_empty() || net.is_small_world() || net.links.is_starved(net.now) {
+            return false;
+        }
+        if self.audience.is_empty() {
+            let tidies_up = |command: &Command| match command {
+                Command::Import(import) => matches!(import.export, Export::Notice(_)),
+                command => matches!(command, Command::Countersign(_) | Command::DigestEvents),
+            };
+            return !proposal.commands.is_empty() && proposal.commands.iter().all(tidies_up);
+        }
+        let has_events = desk.state.game.cell().next_due().is_some_and(|due| due <= proposal.tick);
+        let is_quiet = self.tick_interval(net) > TICK_EVERY && desk.group.is_batching();
+        is_quiet && proposal.commands.is_empty() && !has_events && net.now < self.propose_by
+    }
+
     pub(super) fn propose(&mut self, desk: &mut Desk) -> Time {
         let now = desk.env.net.now;
         // Whatever opens the group again, or shortens its backlog, brings us back here.
@@ -117,6 +136,7 @@ impl Coordinator {
         if self.queued_bytes >= room {
             self.pacing.on_full_entry();
         }
+        let is_unhurried = self.can_wait(desk, &proposal);
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
@@ -124,7 +144,7 @@ impl Coordinator {
         if let Some(trial) = trial {
             self.draft(desk, trial);
         }
-        let index = desk.group.propose(data);
+        let index = if is_unhurried { desk.group.propose_unhurried(data) } else { desk.group.propose(data) };
         for command in proposal.commands.iter().filter(|_| index.is_some()) {
             if let Command::Switch { order, .. } = command {
                 self.proposed_order = order.rank();

@@ -45,7 +45,9 @@ pub(super) enum Reserve {
     /// Only bursts.
     #[default]
     Least,
-    /// Travellers, a learner that catches up, or the voters' words, which a cell without a crowd passes on.
+    /// A crowd's learner that catches up.
+    Little,
+    /// Travellers, or the voters' words, which a cell without a crowd passes on.
     Some,
     /// The learners of a group that has long been short of voters.
     Most,
@@ -55,7 +57,8 @@ impl Reserve {
     /// The share of the uplink that is left for the cell, in percent.
     fn share(self) -> u64 {
         match self {
-            Self::Least => 72,
+            Self::Least => 75,
+            Self::Little => 64,
             Self::Some => 57,
             Self::Most => 36,
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::Refusal;
-use wire::{Bytes, CellId, Contact, Epoch, Hash, Index, PeerId, PlayerId, Signature, Time};
+use wire::{Bytes, CellId, Contact, Epoch, Hash, PeerId, PlayerId, Signature, Time};
 
 use super::{Coordinator, Desk};
 use crate::cell::{Command, Export, FencingToken, RequestKey, Sequence, TransferNotice};
@@ -28,8 +28,8 @@ pub(super) struct Crossing {
     action: Bytes,
     signature: Signature,
     to: CellId,
-    /// Its voters were not known at first, so the player may not have been told them.
-    was_unknown: bool,
+    /// Its voters were not known at first, or it was crowded, so the player may not have been told them.
+    is_unnamed: bool,
     offer_at: Time,
     /// Offers since the destination last put one off. Doubting one that does so would only add to its troubles.
     unanswered: u32,
@@ -78,13 +78,14 @@ impl Coordinator {
                 action,
                 signature,
                 to,
-                was_unknown: desk.env.routes.vouched(now, to).is_none(),
+                is_unnamed: desk.env.routes.vouched(now, to).is_none() || desk.env.routes.is_crowded(now, to),
                 offer_at: now + OFFER_AGAIN,
                 unanswered: 1,
                 deadline: now + GIVE_UP.max(OFFER_AGAIN + slowness),
                 fit: Vec::new(),
             };
             crossing.count_in(&desk.env.net, waited);
+            desk.env.routes.head_for(&desk.env.net, to);
             desk.env.routes.seek_destination(&mut desk.env.net, to);
             self.offer(desk, &crossing);
             self.crossings.insert(player.id, crossing);
@@ -98,7 +99,13 @@ impl Coordinator {
             id: crossing.key.id,
             vitals,
             rules: desk.state.rules_version(),
+            left_ms: u16::try_from((crossing.deadline - desk.env.net.now).as_millis()).unwrap_or(u16::MAX),
         };
+        if desk.env.routes.is_crowded(desk.env.net.now, crossing.to) {
+            // The player would call a coordinator that may have handed over by the time that there is room.
+            self.send_to_cell(desk, crossing.to, offer);
+            return;
+        }
         // The voter who has answered our lookup can pass it on sooner than a handshake would end.
         let net = &mut desk.env.net;
         let is_at_hand = |it: &Contact| net.contact_at_hand(it.id).is_some();
@@ -182,19 +189,20 @@ impl Coordinator {
         match body {
             CellMessage::Later { player, wait_ms, successor } => {
                 if let Some(crossing) = self.crossings.get_mut(&player).filter(|it| it.to == from) {
-                    let config = desk.env.routes.hint(from).map_or(Index(0), |hint| hint.config);
-                    crossing.unanswered = 0;
-                    crossing.offer_at = crossing.offer_at.max(now + Duration::from_millis(wait_ms.into()));
+                    let wait = Duration::from_millis(wait_ms.into());
+                    (crossing.unanswered, crossing.is_unnamed) = (0, true);
+                    crossing.offer_at = crossing.offer_at.max(now + wait);
+                    desk.env.routes.note_crowding(&desk.env.net, from);
                     if desk.env.routes.tellers.may_add(&desk.env.net, teller.id, successor.iter()) {
                         // The next offer then needs no round trip before it.
-                        let question = Message::Route(from, RouteTalk::Where { doubt: false, config });
+                        let question = Message::Route(from, RouteTalk::WhichWay);
                         successor.iter().for_each(|it| desk.env.net.send(it, question.clone()));
                     }
                 }
             }
             // The source can still abort, which is better than an avatar that waits between two cells.
             CellMessage::Offer { rules, .. } if !self.will_have(desk, rules) => {}
-            CellMessage::Offer { player, id, vitals, rules } => {
+            CellMessage::Offer { player, id, vitals, rules, .. } => {
                 // The view, the attachment and both handshakes then overlap the commits that follow.
                 if !self.audience.is_enrolled(player.id) {
                     let is_stranger = !desk.env.net.links.is_warm(now, player.id) && player.id != desk.env.net.me.id;
@@ -214,7 +222,7 @@ impl Coordinator {
             CellMessage::Reserved { player, id, room, is_crowded, .. } => {
                 self.exports.note_crowding(from, is_crowded);
                 if let Some(crossing) = self.crossings.get(&player).filter(|it| it.key.id == id && it.to == from) {
-                    if crossing.was_unknown {
+                    if crossing.is_unnamed {
                         self.name_destination(desk, crossing);
                     }
                     self.conclude(now, player, (!room).then_some(Refusal::DestinationFull));

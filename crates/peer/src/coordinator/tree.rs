@@ -15,6 +15,8 @@ use std::time::Duration;
 use link::Vitals;
 use wire::{Map, PeerId, Time};
 
+use super::drafts;
+
 /// The share of an uplink that one cell's events may take, in percent. The rest is for bursts and for other cells.
 const RELAY_SHARE: u32 = 55;
 const ROOT_SHARE: u32 = 70;
@@ -37,6 +39,16 @@ const MAX_ROOT_CHILDREN: u32 = 100;
 /// A root on fibre may have still more, at a rate that leaves a weaker successor fewer to place.
 const FIBRE_KBIT_EACH: u32 = 200;
 const MAX_FIBRE_CHILDREN: u32 = 200;
+/// A relay that gets drafts shows its children an action as soon as the root could. So a root that has relays anyway feeds only
+/// those and so many leaves, if it can afford the drafts, and at least one watcher in so many would make a good relay.
+const FEW_LEAVES: u32 = 4;
+const OPEN_ONE_IN: usize = 8;
+/// That is from the second number of watchers until the first. Fewer lose more at p99 by a missed draft than the root saves.
+const NARROW: (usize, usize) = (80, 100);
+/// A draft waits for the root's own disk.
+const DRAFTING_SYNC_MS: u16 = 15;
+/// A new coordinator tidies the tree that it inherits only after this long. Until then it has a backlog to send.
+const TAKING_OVER: Duration = Duration::from_secs(6);
 /// A child costs forty datagrams a second. A parent that is short of processor time has one for each so many that it can handle.
 const RELAY_DATAGRAMS_EACH: u32 = 80;
 const ROOT_DATAGRAMS_EACH: u32 = 160;
@@ -70,6 +82,9 @@ pub(super) struct Tree {
     pub other_kbit: u32,
     pub is_heavy: bool,
     pub is_steady: bool,
+    /// Whether it leaves the leaves to its relays, though it has room for more.
+    is_narrow: bool,
+    tidies_from: Time,
     pub most_root_children: u32,
     /// Nodes whose parent or duty has changed since this was last emptied.
     pub changed: Vec<PeerId>,
@@ -117,6 +132,8 @@ impl Tree {
             other_kbit: 0,
             is_heavy: false,
             is_steady: false,
+            is_narrow: false,
+            tidies_from: Time(0),
             most_root_children: u32::MAX,
             changed: Vec::new(),
         }
@@ -166,6 +183,7 @@ impl Tree {
 
     /// Takes over a relay of the last coordinator's.
     pub fn inherit(&mut self, relay: PeerId, vitals: Vitals, parent: Parent) {
+        self.tidies_from = self.now + TAKING_OVER;
         if !self.nodes.contains_key(&relay) {
             let parent = parent.filter(|parent| self.relays.contains(parent));
             self.insert(relay, Node { duty: Duty::Relay, watching: false, ..Node::leaf(self.now, vitals) });
@@ -257,6 +275,7 @@ impl Tree {
     /// Adapts to a new rate of events.
     pub fn rebalance(&mut self, now: Time, root_kbit: u32, stream_kbit: u32) {
         (self.now, self.root_kbit, self.stream_kbit) = (now, root_kbit, stream_kbit.max(1));
+        self.is_narrow = self.may_be_narrow();
         self.parents().collect::<Vec<_>>().into_iter().for_each(|parent| self.relieve(parent));
         for _ in 0..LIFTS {
             let Some(relay) = self.sunken_relay() else { break };
@@ -271,7 +290,7 @@ impl Tree {
             self.retire(hidden);
         }
         // While newcomers keep it busy, the tree is not too big.
-        let calm = self.parents().all(|parent| self.busy_until(parent) <= now);
+        let calm = now >= self.tidies_from && self.parents().all(|parent| self.busy_until(parent) <= now);
         if calm {
             self.lift_the_farthest();
         }
@@ -287,6 +306,19 @@ impl Tree {
                 None => return,
             }
         }
+    }
+
+    fn may_be_narrow(&self) -> bool {
+        let is_fit = |it: &&Node| it.vitals.reach == wire::Reach::Open && self.relay_slots(it) >= MAX_CHILDREN / 2;
+        // A crowd that wavers about a threshold moves nobody.
+        let (least, spare) = if self.is_narrow { (NARROW.0, 0) } else { (NARROW.1, 1) };
+        let relays = self.relays.len().max(self.nodes.len().div_ceil(MAX_CHILDREN as usize)) as u32;
+        !self.is_heavy
+            && !self.relays.is_empty()
+            && self.root.sync_ms <= DRAFTING_SYNC_MS
+            && self.nodes.len() >= least
+            && self.nodes.values().filter(is_fit).count() >= self.nodes.len() / OPEN_ONE_IN + spare as usize
+            && self.streams_in(self.root_kbit, drafts::SHARE as u32) >= relays + spare
     }
 
     /// Moves the children that a parent has no room for. A little over is borne, so that a wavering rate moves nobody.
@@ -492,6 +524,7 @@ impl Tree {
                 let widest = widest.max((self.root_kbit / FIBRE_KBIT_EACH).min(MAX_FIBRE_CHILDREN));
                 let most = (2 * widest).saturating_sub(self.nodes.len() as u32).clamp(MAX_CHILDREN, widest);
                 let affordable = streams.saturating_sub(others).min(self.root.datagrams_per_s() / ROOT_DATAGRAMS_EACH);
+                let most = if self.is_narrow { most.min(self.relays.len() as u32 + FEW_LEAVES) } else { most };
                 affordable.min(self.most_root_children).clamp(4, most)
             }
         }
@@ -520,167 +553,4 @@ fn or_unknown(kbit: u32) -> u32 {
 }
 
 #[cfg(test)]
-mod tests {
-    use wire::{Hash, Rng};
-
-    use super::*;
-
-    fn peer(n: u32) -> PeerId {
-        PeerId(Hash::of(&n.to_le_bytes()).0)
-    }
-
-    fn crowd(size: u32) -> Tree {
-        let (mut tree, mut rng) = (Tree::new(), Rng::with_seed(1));
-        for n in 0..size {
-            let now = Time(u64::from(n) * 130_000);
-            tree.rebalance(now, 17_000, 20 + n / 5);
-            let uplink_kbit = [3_000, 10_000, 10_000, 17_000][rng.usize(..4)];
-            tree.join(
-                now,
-                peer(n),
-                Vitals { remoteness_ms: rng.u16(45..100), uplink_kbit, spare_kbit: uplink_kbit, ..Vitals::default() },
-                20_000,
-                None,
-            );
-        }
-        tree
-    }
-
-    fn deepest_within_budget(tree: &Tree) -> usize {
-        for parent in tree.parents() {
-            assert_eq!(tree.children_of(parent).len() as u32, tree.load(parent));
-            assert!(tree.load(parent) <= tree.slots(parent) + tree.slots(parent) / 8);
-        }
-        assert!(tree.nodes.values().all(|node| node.parent.is_none_or(|parent| tree.relays.contains(&parent))));
-        tree.nodes.keys().map(|&node| tree.depth(Some(node))).max().unwrap_or(0)
-    }
-
-    #[test]
-    fn thirty_hang_from_the_root_and_nine_hundred_need_one_level_of_relays() {
-        assert_eq!(deepest_within_budget(&crowd(30)), 1);
-        assert_eq!(deepest_within_budget(&crowd(900)), 2);
-        assert_eq!(deepest_within_budget(&crowd(2000)), 3);
-    }
-
-    #[test]
-    fn relays_are_near_the_root_and_the_few_watchers_overseas_come_to_need_none() {
-        let at = |x| {
-            let location = Some(link::Location { x, height: 15, ..Default::default() });
-            // By its own account, each is the more central the farther it is from this root.
-            Vitals {
-                location,
-                remoteness_ms: 300 - x as u16,
-                uplink_kbit: 10_000,
-                spare_kbit: 9_000,
-                ..Vitals::default()
-            }
-        };
-        let mut tree = Tree { root: at(0), ..Tree::new() };
-        let is_overseas = |n: &u32| n.is_multiple_of(8);
-        for n in 0..140 {
-            let now = Time(u64::from(n) * 1_000_000);
-            tree.rebalance(now, 17_000, 40);
-            (n < 120).then(|| tree.join(now, peer(n), at(if is_overseas(&n) { 200 } else { 20 }), 0, None));
-        }
-        assert_eq!(deepest_within_budget(&tree), 2);
-        assert!((0..120).filter(is_overseas).all(|n| tree.place_of(peer(n)) == Some((None, false))));
-    }
-
-    #[test]
-    fn sixty_need_no_relay_under_a_root_with_an_ordinary_uplink() {
-        assert_eq!(deepest_within_budget(&crowd(60)), 1);
-    }
-
-    #[test]
-    fn a_leaf_hangs_from_the_relay_that_is_on_its_way() {
-        let at =
-            |x| Vitals { location: Some(link::Location { x, height: 15, ..Default::default() }), ..Vitals::default() };
-        let mut tree = Tree { root: at(0), ..Tree::new() };
-        tree.rebalance(Time(0), 1_000, 50);
-        (0..).zip([-30, -15, 15, 30]).for_each(|(n, x)| tree.inherit(peer(n), at(x), None));
-        (4..12).for_each(|n| tree.join(Time(0), peer(n), at(40), 0, None));
-        assert!((4..12).all(|n| [Some(peer(2)), Some(peer(3))].contains(&tree.nodes[&peer(n)].parent)));
-    }
-
-    #[test]
-    fn the_children_of_failed_relays_all_find_new_parents() {
-        let mut tree = crowd(2000);
-        for relay in tree.relays.clone().into_iter().step_by(3) {
-            tree.dismiss(relay);
-        }
-        assert!(deepest_within_budget(&tree) <= 4);
-        assert_eq!(tree.nodes.len(), 2000);
-    }
-
-    #[test]
-    fn a_tree_that_a_weak_root_has_made_deep_is_flattened_when_the_root_is_strong_again() {
-        let mut tree = crowd(900);
-        let (now, stream_kbit) = (tree.now, tree.stream_kbit);
-        tree.rebalance(now, 3_000, stream_kbit);
-        assert!(deepest_within_budget(&tree) > 2);
-        (0..20).for_each(|_| tree.rebalance(now, 17_000, stream_kbit));
-        assert_eq!(deepest_within_budget(&tree), 2);
-    }
-
-    #[test]
-    fn a_relay_whose_uplink_shrinks_is_relieved_of_children() {
-        let mut tree = crowd(900);
-        let relay = tree.relays.iter().copied().max_by_key(|&relay| tree.load(Some(relay))).unwrap();
-        tree.regauge(relay, Vitals { uplink_kbit: 2_000, ..tree.nodes[&relay].vitals });
-        tree.rebalance(tree.now, tree.root_kbit, tree.stream_kbit);
-        assert!(tree.load(Some(relay)) * tree.stream_kbit < 2_000);
-    }
-
-    #[test]
-    fn relays_outstay_their_players_and_are_let_go_when_the_crowd_has_left() {
-        let mut tree = crowd(900);
-        let relays = tree.relays.clone();
-        relays.iter().for_each(|&relay| tree.leave(relay));
-        assert_eq!(tree.relays, relays);
-
-        (10..900).for_each(|n| tree.leave(peer(n)));
-        (0..20).for_each(|_| tree.rebalance(Time(u64::MAX / 2), 17_000, 20));
-        assert!(tree.relays.is_empty());
-        assert_eq!(deepest_within_budget(&tree), 1);
-    }
-
-    #[test]
-    fn a_new_root_inherits_the_relays_and_leaves_their_children_where_they_hang() {
-        let (old, mut new) = (crowd(2000), Tree::new());
-        new.rebalance(old.now, old.root_kbit, old.stream_kbit);
-        old.crew().into_iter().for_each(|(relay, vitals, parent)| new.inherit(relay, vitals, parent));
-        let relayed = || old.nodes.iter().filter(|(_, node)| node.parent.is_some());
-        relayed().for_each(|(&peer, node)| new.join(old.now, peer, node.vitals, 0, node.parent));
-        assert!(relayed().all(|(&peer, _)| new.place_of(peer) == old.place_of(peer)));
-    }
-
-    #[test]
-    fn whatever_happens_to_it_it_stays_a_tree() {
-        for seed in 0..200 {
-            let (mut tree, mut rng) = (Tree::new(), Rng::with_seed(seed));
-            for step in 0..600 {
-                let (now, someone) = (Time(step * 100_000), peer(rng.u32(..150)));
-                let kbit = [2_000, 3_000, 10_000, 17_000][rng.usize(..4)];
-                let vitals = Vitals {
-                    remoteness_ms: rng.u16(45..100),
-                    uplink_kbit: kbit,
-                    spare_kbit: kbit,
-                    ..Vitals::default()
-                };
-                match rng.u8(..12) {
-                    0 => tree.rebalance(now, kbit, rng.u32(20..1500)),
-                    1 => tree.dismiss(someone),
-                    2 => tree.rehang(someone),
-                    3 => tree.leave(someone),
-                    4 => tree.inherit(someone, vitals, Some(peer(rng.u32(..150)))),
-                    5 => tree.excuse(someone),
-                    _ => tree.join(now, someone, vitals, 20_000 * rng.usize(..2), Some(peer(rng.u32(..150)))),
-                }
-                for (&node, Node { parent, .. }) in &tree.nodes {
-                    assert!(parent.is_none_or(|parent| tree.relays.contains(&parent)), "seed {seed}, step {step}");
-                    assert!(tree.ancestors(Some(node)).nth(tree.nodes.len()).is_none(), "seed {seed}, step {step}");
-                }
-            }
-        }
-    }
-}
+mod tests;

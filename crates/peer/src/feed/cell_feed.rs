@@ -10,6 +10,7 @@ use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, Index, PeerId, Signature, 
 
 use super::agreement::{Agreement, Held, send_joint};
 use super::drafts::Drafts;
+use super::fast_clocks::Warnings;
 use super::replicated_view::Reach;
 use super::{EventBatch, ReplicatedView};
 use crate::cell::Events;
@@ -88,10 +89,11 @@ pub(super) struct Feed {
     gap: Duration,
     /// Of its silence, since then.
     pub complaints: u32,
+    pub warnings: Warnings,
 }
 
 pub(super) struct Child {
-    contact: Contact,
+    pub contact: Contact,
     until: Time,
     attachment: Option<Hash>,
     /// It has not been sent an attachment yet.
@@ -145,6 +147,7 @@ impl Feed {
             heard: now,
             gap: PATIENCE.0,
             complaints: 0,
+            warnings: Warnings::default(),
         }
     }
 
@@ -235,6 +238,9 @@ impl Feed {
         if !self.has_latest_signer(epoch, from.id) {
             return;
         }
+        if relay && !self.relay && self.is_in_a_crowd() {
+            net.processor.rehearse(net.now, from.id, false);
+        }
         (self.relay, self.pass, self.until) = (relay, pass, net.now + LEASE);
         let former = std::mem::replace(&mut self.parent, Some(parent).filter(|parent| parent.id != net.me.id));
         if former.map(|former| former.id) != Some(parent.id) {
@@ -270,7 +276,7 @@ impl Feed {
         }
     }
 
-    fn subscribe(&mut self, net: &mut Net, have: Option<Version>, attachment: Option<Hash>) {
+    pub fn subscribe(&mut self, net: &mut Net, have: Option<Version>, attachment: Option<Hash>) {
         if let Some(parent) = self.parent {
             self.subscribed = net.now;
             let subscribe = FeedTalk::Subscribe { have, attachment, relay: self.relay, pass: self.pass.clone() };
@@ -391,7 +397,11 @@ impl Feed {
                 let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone(), committed));
                 let is_in_turn = recent.reach() == replicated.reach() && net.now >= level[0].caught_up_at;
                 let can_be_missed = recent.events.is_empty() || recent.sealed.signature.is_some() && is_in_turn;
-                let care = if care == Care::Once && !can_be_missed { Care::Reliable } else { care };
+                let care = match care {
+                    Care::Once if !can_be_missed => Care::Reliable,
+                    Care::TwiceIfLossy if !is_in_turn => Care::Reliable,
+                    care => care,
+                };
                 net.spread(level.iter().map(|child| &child.contact), &batch, care);
                 level.iter_mut().for_each(|child| child.sent = Some(recent.reach()));
             }
@@ -589,6 +599,7 @@ impl Feed {
                 self.agreement.pass_on(net, self.cell, watcher, care);
             }
         }
+        self.warn_children(net);
         self.pour(net, care);
     }
 
@@ -672,19 +683,4 @@ impl Feed {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_relay_cannot_make_its_child_keep_much_that_nobody_has_signed() {
-        for len in [60 << 10, link::MAX_MESSAGE - 100] {
-            let (mut net, relay) = (Net::of_a_lone_peer(), Contact::new(PeerId([7; 32]), ([10, 0, 0, 7], 7).into()));
-            let mut feed = Feed { parent: Some(relay), ..Feed::new(&net, CellId(0)) };
-            let sealed =
-                SealedBatch { batch: vec![255; len].into(), signature: Some(net.identity.sign("anything", &[])) };
-            (0..MAX_EARLY).for_each(|_| feed.on_batch(&mut net, relay, sealed.clone(), None));
-            let kept: usize = feed.unvouched.iter().map(|(_, sealed)| sealed.batch.len()).sum();
-            assert!(kept <= 1 << 20, "it keeps {kept} bytes");
-        }
-    }
-}
+mod tests;

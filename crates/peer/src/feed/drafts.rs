@@ -135,5 +135,6 @@ impl Feeds {
             self.wake = Some(self.wake.map_or(feed.due(), |wake| wake.min(feed.due())));
             self.stirred = true;
         }
+        self.expect(net, cell, receipt);
     }
 }

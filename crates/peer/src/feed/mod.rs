@@ -12,6 +12,8 @@
 mod agreement;
 mod cell_feed;
 mod drafts;
+mod expected;
+mod fast_clocks;
 mod locks;
 mod replicated_view;
 
@@ -49,12 +51,21 @@ pub(crate) struct Feeds {
     followed: Option<CellId>,
     /// Something has changed that the player may be waiting for.
     pub stirred: bool,
+    expected: Option<expected::Expected>,
     wake: Option<Time>,
 }
 
 impl Feeds {
     pub fn new(game: &'static dyn Game) -> Self {
-        Self { game, feeds: BTreeMap::new(), attachments: VecDeque::new(), followed: None, stirred: false, wake: None }
+        Self {
+            game,
+            feeds: BTreeMap::new(),
+            attachments: VecDeque::new(),
+            followed: None,
+            stirred: false,
+            expected: None,
+            wake: None,
+        }
     }
 
     pub fn replicated_view(&self, cell: CellId) -> Option<&ReplicatedView> {
@@ -168,7 +179,7 @@ impl Feeds {
     }
 
     fn stir(&mut self, cell: CellId) {
-        self.wake = Some(self.wake().min(self.feeds.get(&cell).map_or(Time::NEVER, Feed::due)));
+        self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(self.feeds.get(&cell).map_or(Time::NEVER, Feed::due)));
         self.stirred = true;
     }
 
@@ -293,6 +304,11 @@ impl Feeds {
         self.feeds.get(&cell).filter(|feed| feed.replicated.is_some())?.parent.map(|parent| parent.id)
     }
 
+    /// Whether the clock of a peer that the cell's ticks pass through gains on that of the next.
+    pub fn clock_gains(&self, net: &Net, cell: CellId) -> bool {
+        self.feeds.get(&cell).is_some_and(|feed| feed.clock_gains(net))
+    }
+
     /// `coordinator` has called us. Its batches may have come already, by way of our parent.
     pub fn recognise(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, coordinator: PeerId) {
         let kept = self.kept_attachment(cell);
@@ -391,7 +407,8 @@ impl Feeds {
             FeedTalk::Batch(sealed, committed) => {
                 let committed = committed.filter(|&(epoch, _)| feed.has_latest_signer(epoch, from.id));
                 feed.committed = feed.committed.max(committed);
-                feed.on_batch(net, from, sealed, kept)
+                feed.on_batch(net, from, sealed, kept);
+                self.forget_what_has_come();
             }
             FeedTalk::Snapshot { events, tick, view, proof } => {
                 feed.on_snapshot(self.game, net, from, (events, tick), &view, proof)
@@ -399,7 +416,8 @@ impl Feeds {
             FeedTalk::Attachment if feed.is_fed_by(from.id) && body.len() <= ChunkRef::MAX_LEN as usize => {
                 self.keep_attachment(cell, body)
             }
-            FeedTalk::Attachment | FeedTalk::Word(_) => {}
+            FeedTalk::ClockGains if feed.is_fed_by(from.id) => feed.on_warning(net.now),
+            FeedTalk::Attachment | FeedTalk::ClockGains | FeedTalk::Word(_) => {}
             FeedTalk::Draft(..) | FeedTalk::Watchers(_) | FeedTalk::Notify(..) | FeedTalk::Receipt(..) => {}
         }
         self.pass_on_attachment(net, cell);
@@ -444,11 +462,12 @@ impl Feeds {
     }
 
     pub fn wake(&self) -> Time {
-        self.wake.unwrap_or(Time::NEVER)
+        self.wake.unwrap_or(Time::NEVER).min(self.expected.as_ref().map_or(Time::NEVER, |it| it.due))
     }
 
     pub fn tend(&mut self, net: &mut Net, routes: &mut Routes) {
         let now = net.now;
+        self.ask_for_the_overdue(net);
         self.feeds.retain(|&cell, feed| {
             feed.drop_silent_children(now);
             let kept = self.followed == Some(cell) || feed.until > now || !feed.children.is_empty();

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use group::{Change, Group, Member};
+use group::{Change, Group, Member, Standing};
 use link::Condition;
 use wire::{CellId, Epoch, Tick, Time};
 
@@ -59,11 +59,15 @@ impl Controller {
             }
             match change.map(|it| it.change) {
                 Some(change) if change.unseats(group.me()) => lead.hand_over(members, net, group, crowd, |_| true),
-                Some(change @ Change::Remove(_)) => {
+                Some(change @ Change::Remove(member)) => {
                     // Peers that had no room for us may have some for a group in more danger.
                     members.recruiter.hurry(net.now);
-                    group.change(change);
+                    match group.config().get(member).is_some_and(|it| net.standing(it.contact.id) == Standing::Down) {
+                        true => group.change_quietly(change),
+                        false => group.change(change),
+                    };
                 }
+                Some(change @ Change::Admit(..)) => _ = group.change_quietly(change),
                 Some(change) => _ = group.change(change),
                 None => wake = lead.review(members, env, group, crowd, &strain),
             }

@@ -14,6 +14,7 @@ use crate::message::{
     Answer, Assertion, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
 };
 use crate::net::Net;
+use crate::routes::directions;
 use crate::sizes::OVERDUE;
 
 impl Host {
@@ -117,10 +118,14 @@ impl Host {
     }
 
     pub fn on_receipt(&mut self, env: &mut Env, from: PeerId, cell: CellId, receipt: group::Receipt) {
-        let is_waiting = |replica: &Replica| replica.coordinator().is_some_and(|it| it.is_offering_to(cell));
-        self.touch_where(is_waiting, |replica| {
-            replica.coordinate(env, |coordinator, desk| coordinator.on_destinations_receipt(desk, cell, from, receipt));
-        });
+        let is_waiting = |source: &CellId| {
+            self.replicas.get(source).and_then(|it| it.coordinator()).is_some_and(|it| it.is_offering_to(cell))
+        };
+        for source in Vec::from_iter(self.coordinated.iter().copied().filter(is_waiting)) {
+            if let Some(replica) = self.stir(source) {
+                replica.coordinate(env, |it, desk| it.on_destinations_receipt(desk, cell, from, receipt));
+            }
+        }
     }
 
     pub fn on_notify(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: FeedTalk) {
@@ -209,6 +214,10 @@ impl Host {
             && let Some(coordinator) = self.replicas.get(&cell).and_then(|it| it.group.coordinator())
             && coordinator.id != env.net.me.id
         {
+            // In a rush the successor would only put it off.
+            if env.routes.is_one_of_many(&env.net, cell) {
+                return self.give_directions(&mut env.net, from, cell);
+            }
             let relayed = CellRequest::Relayed { from: source, hint: hint.clone(), player, id };
             env.net.send(&coordinator, Message::Request(cell, relayed));
         }
@@ -252,12 +261,26 @@ impl Host {
         }
     }
 
+    pub fn give_directions(&self, net: &mut Net, asker: Contact, cell: CellId) {
+        let answer = match self.hint(net, cell) {
+            Some(hint) => directions(net, &hint).map(RouteTalk::Here),
+            None => Some(RouteTalk::NotHere),
+        };
+        if let Some(answer) = answer {
+            net.send(&asker, Message::Route(cell, answer));
+        }
+    }
+
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
         self.make_way_for_a_twin(env, from.id, cell);
         if self.replicas.get(&cell).is_some_and(|it| it.pacing.is_queued()) {
             self.touch(cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
         }
         if doubt && env.net.is_backed_up() {
+            // A stranger's question is acknowledged in any case, and the way to a successor is hardly longer.
+            if !env.net.links.is_warm(env.net.now, from.id) {
+                self.give_directions(&mut env.net, from, cell);
+            }
             return;
         }
         let mut hint = self.hint(&env.net, cell).map(|hint| hint.beyond(known));

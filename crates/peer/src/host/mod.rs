@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use group::{Configuration, Doubt, Era, Group, LogSnapshot};
 use link::Class;
 use overlay::LookupId;
-use wire::{CellId, Contact, Hash, MemberId, PeerId, Time};
+use wire::{Bug, CellId, Contact, Hash, MemberId, PeerId, Time};
 
 use self::membership::bequests::Bequests;
 #[cfg(test)]
@@ -74,8 +74,15 @@ pub(crate) struct Host {
     /// How far the tour and the scrubbing have got.
     toured: CellId,
     scrubbed: (CellId, usize),
+    /// The reads that the scrubbing is owed.
+    unscrubbed: usize,
+    /// The few cells whose coordinators were awake here when they were last driven.
+    coordinated: Vec<CellId>,
     /// How many replicas in a row the tour has found asleep under a coordinator, with no news of any peer meanwhile.
     found_well: usize,
+    /// The same, asleep or not, and whether or not this peer is idle.
+    found_led: usize,
+    tours: usize,
     suspect_disk: bool,
     known_peers: usize,
 }
@@ -142,6 +149,7 @@ impl Host {
     fn erase(&mut self, env: &mut Env, cell: CellId) {
         if let Some(mut replica) = self.replicas.remove(&cell) {
             self.upkeep.cancel(&mut replica);
+            self.coordinated.retain(|&other| other != cell);
             self.timers.remove(&(replica.wake, cell));
             self.former.note(env, cell, replica.group.position());
             env.routes.note_era(&mut env.net, cell, Era::default());
@@ -242,21 +250,23 @@ impl Host {
                     replica.coordinate(env, |it, desk| it.custodian.on_found(&desk.env.net, ward, &closest))
                 });
             }
+            Quest::OldHosts(cell, _) => env.chunks.on_old_hosts(&mut env.net, cell, closest),
+            Quest::Strangers(_) => env.chunks.losses.on_strangers(closest),
             Quest::Census(_) => env.net.on_census(&closest),
-            Quest::Route(_) | Quest::Kin(_) | Quest::Range(_) => {}
+            Quest::Route(_) | Quest::Way(_) | Quest::Kin(_) | Quest::Range(_) => {}
         }
     }
 
     /// A birth looks again by itself.
     pub fn on_lookup_refused(&mut self, env: &mut Env, lookup: LookupId, quest: Quest) {
-        if let Quest::Recruits(_) = quest {
+        if let Quest::Recruits(_) | Quest::OldHosts(..) = quest {
             self.on_peers_found(env, lookup, quest, Vec::new());
         }
     }
 
     /// Something has changed about a peer. If it is `back`, it may have missed or lost something.
     pub fn on_peer(&mut self, peer: PeerId, back: bool) {
-        self.found_well = 0;
+        (self.found_well, self.found_led) = (0, 0);
         let concerned = |replica: &Replica| {
             replica.group.config().on_peer(peer).is_some()
                 || replica.controller.as_ref().is_some_and(|controller| controller.members.recruiter.has_recruit(peer))
@@ -393,6 +403,14 @@ impl Host {
                 } else if replica.pacing.is_queued() {
                     *time = Time::NEVER;
                 }
+            }
+            match self.coordinated.binary_search(&cell) {
+                Err(at) if replica.is_coordinating_awake() => self.coordinated.insert(at, cell),
+                Ok(at) if !replica.is_coordinating_awake() => _ = self.coordinated.remove(at),
+                _ => {}
+            }
+            if env.planted.has(Bug::EraseHaltedLog) && replica.group.is_halted() {
+                fate = Fate::Removed;
             }
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {

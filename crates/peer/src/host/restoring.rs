@@ -25,7 +25,7 @@ const CALL_AGAIN: Duration = Duration::from_secs(1);
 /// After that another cell gets the turn of one whose parent does not answer, or whose group stays short.
 const PATIENCE: Duration = Duration::from_secs(30);
 const READ_AGAIN: Duration = Duration::from_secs(5);
-/// The record only spares calls after a restart.
+/// The record only spares calls after a restart, and keeps the count.
 const SAVE_EVERY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -37,6 +37,9 @@ pub(crate) struct Restoring {
     births: BTreeMap<CellId, Birth>,
     /// Born at that time, and still without a whole group.
     young: BTreeMap<CellId, Time>,
+    /// All that were born here and have yet to have a whole group. They are in the record too.
+    short: BTreeSet<CellId>,
+    recount_at: Time,
     /// When `dormant` is next written, if it has changed.
     save_at: Option<Time>,
     wake: Time,
@@ -65,18 +68,18 @@ impl Host {
             *last = last.checked_add(gap)?;
             Some(CellId(*last))
         };
-        self.restoring.dormant = gaps.into_iter().scan(0, next).filter(|it| !self.replicas.contains_key(it)).collect();
+        (self.restoring.short, self.restoring.dormant) =
+            gaps.into_iter().scan(0, next).partition(|it| self.replicas.contains_key(it));
     }
 
-    /// How many cells no other peer has yet, since they came of this peer's backup.
+    /// How many cells of this peer's backup are dormant, or have yet to have a whole group.
     pub fn cells_on_backup(&self) -> usize {
-        let is_alone = |cell| self.replicas.get(cell).is_some_and(|it| it.members().count() < 2);
-        self.restoring.dormant.len() + self.restoring.young.keys().filter(|cell| is_alone(cell)).count()
+        self.restoring.dormant.len() + self.restoring.short.len()
     }
 
     pub fn restoring_wake(&self) -> Time {
-        let Restoring { dormant, births, young, save_at, wake, .. } = &self.restoring;
-        if dormant.is_empty() && births.is_empty() && young.is_empty() && save_at.is_none() {
+        let Restoring { dormant, births, young, short, save_at, wake, .. } = &self.restoring;
+        if dormant.is_empty() && births.is_empty() && young.is_empty() && short.is_empty() && save_at.is_none() {
             Time::NEVER
         } else {
             *wake
@@ -127,9 +130,17 @@ impl Host {
             members < 2 || members < whole && now < *born + PATIENCE
         });
         self.call_for_births(env);
-        let Restoring { dormant, called, births, young, save_at, wake, .. } = &mut self.restoring;
+        let Restoring { dormant, called, births, young, short, recount_at, save_at, wake, .. } = &mut self.restoring;
+        if now >= *recount_at {
+            let before = short.len();
+            short.retain(|cell| self.replicas.get(cell).is_some_and(|it| it.members().count() < whole.max(2)));
+            *recount_at = now + GLANCE_WHILE_IDLE;
+            if short.len() < before {
+                save_at.get_or_insert(now + SAVE_EVERY);
+            }
+        }
         if save_at.take_if(|at| now >= *at).is_some() {
-            env.disk.put_casually(Record::Dormant, dormant_record(dormant));
+            env.disk.put_casually(Record::Dormant, dormant_record(&(&*dormant | &*short)));
         }
         let is_busy = !called.is_empty() || !births.is_empty() || young.values().any(|&born| now < born + PATIENCE);
         *wake = now + if is_busy { GLANCE } else { GLANCE_WHILE_IDLE };
@@ -155,6 +166,7 @@ impl Host {
             self.drive(env);
             env.disk.wait(Waiter::Send(parent, Box::new(Message::Offer(of, OfferTalk::Woken { child: cell }))));
             self.restoring.young.insert(cell, now);
+            self.restoring.short.insert(cell);
             self.restoring.forget(now, cell);
         }
     }

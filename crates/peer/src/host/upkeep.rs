@@ -117,14 +117,16 @@ impl Pacing {
         self.job.is_some()
     }
 
-    /// A member that seeks a coordinator outside a bundle has somebody waiting.
-    pub fn hear(&mut self, net: &Net, message: &group::Message) {
+    /// A voter that seeks a coordinator outside a bundle has somebody waiting. A learner or a former member may only have few cells,
+    /// and no commit waits for it.
+    pub fn hear(&mut self, net: &Net, group: &Group, from: PeerId, message: &group::Message) {
         let is_bundled = net.bundles.manner.is_bundled;
         // A snapshot may have been too long for a bundle, or have waited for its chunks.
         if is_bundled || message.snapshot().is_none() {
             self.answers = (is_bundled, net.now + ANSWERS_FOR);
         }
-        if !is_bundled && (message.seeks_coordinator() || message.is_handover()) {
+        let can_wait = group.role() == Role::Coordinator && group.config().on_peer(from).is_none_or(|it| !it.voter);
+        if !is_bundled && !can_wait && (message.seeks_coordinator() || message.is_handover()) {
             self.hurry(net.now);
         }
     }

@@ -292,7 +292,8 @@ impl Inquiries {
                 Subject::Snapshot => _ = env.request(inquiry.cell, CellRequest::Snapshot(inquiry.serial)),
                 Subject::Cut(cut) => _ = env.request(inquiry.cell, CellRequest::Cut(inquiry.serial, cut)),
                 Subject::Mail(ref mail) => {
-                    _ = env.request(inquiry.cell, CellRequest::Mail(inquiry.serial, mail.clone(), player.login()))
+                    let posting = crate::cell::Posting { login: player.login(), ..(**mail).clone() };
+                    env.request(inquiry.cell, CellRequest::Mail(inquiry.serial, Box::new(posting)));
                 }
                 Subject::Moderation(ref request) => {
                     _ = env.request(inquiry.cell, CellRequest::Moderation(inquiry.serial, request.clone()))

@@ -85,7 +85,7 @@ impl ReadMarks {
             let Net { identity, world, .. } = &env.net;
             if let Some(mark) = identity.attempt(|| Mail::read_mark(identity, world, me, letter)) {
                 let mark = Box::new(player.posting(mark));
-                env.request(tree::home_of(&env.net.world, me), CellRequest::Mail(serial, mark, player.login()));
+                env.request(tree::home_of(&env.net.world, me), CellRequest::Mail(serial, mark));
             }
             unsaved.next = now + ASK_AGAIN;
         }

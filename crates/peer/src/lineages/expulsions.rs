@@ -77,6 +77,7 @@ fn targets_of(lineage: &Lineage) -> impl Iterator<Item = Target> {
     lineage.ancestry().flat_map(own_targets_of)
 }
 
+#[derive(Clone)]
 struct Verified {
     id: ExpulsionId,
     signer: Lineage,
@@ -89,7 +90,7 @@ struct Verified {
     signed: Expulsion<Lineage>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Expulsions {
     all: BTreeMap<Key, Verified>,
     /// In the order in which they are passed on.
@@ -218,6 +219,15 @@ impl Expulsions {
         let before = self.ids();
         let has_changed = self.add(expulsions.iter().map_while(|expulsion| expulsion.verify(world)));
         if has_changed { self.except(&before).collect() } else { Vec::new() }
+    }
+
+    /// Whether these can be added with no loss of anything that `signer` has signed, among them or before. Another's may still be
+    /// pushed out, or whoever filled the set could stop all expulsions.
+    pub fn has_room_for(&self, world: &World, signer: PeerId, expulsions: &[Expulsion]) -> bool {
+        let (mut new, mut after) = (Self::default(), self.clone());
+        new.merge(world, expulsions);
+        after.merge(world, expulsions);
+        self.missing_from(&after).chain(new.missing_from(&after)).all(|(lost, _)| lost.by != signer)
     }
 
     /// Returns whether the set may have changed.

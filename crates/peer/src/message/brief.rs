@@ -8,9 +8,18 @@ impl Message {
         matches!(
             self,
             Self::Overlay(overlay::Message::Query { .. } | overlay::Message::Addresses { .. })
-                | Self::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou { .. })
+                | Self::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou { .. } | RouteTalk::WhichWay)
                 | Self::Feed(_, FeedTalk::Receipt(..))
                 | Self::Request(_, CellRequest::FromCell { body: CellMessage::Attested(..), .. })
+        )
+    }
+
+    /// It is a question that others could answer as well. If none does, the search asks again.
+    pub fn is_part_of_a_search(&self) -> bool {
+        matches!(
+            self,
+            Self::Overlay(overlay::Message::Query { cell: Some(_), .. })
+                | Self::Route(_, RouteTalk::Where { .. } | RouteTalk::WhichWay)
         )
     }
 
@@ -22,6 +31,7 @@ impl Message {
             Self::Route(_, talk) => matches!(
                 talk,
                 RouteTalk::Where { .. }
+                    | RouteTalk::WhichWay
                     | RouteTalk::Here(_)
                     | RouteTalk::NotHere
                     | RouteTalk::Stalled(_)

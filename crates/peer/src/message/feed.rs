@@ -46,6 +46,8 @@ pub(crate) enum FeedTalk {
     /// From a voter to a watcher, with what its log has come to.
     Receipt(Receipt, Vec<(Index, KeyShare)>, Said),
     Word(WordTalk),
+    /// From a relay: a clock further up the tree gains on its own, so the ticks that it passes on may hide a growing delay.
+    ClockGains,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

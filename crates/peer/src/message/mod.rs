@@ -141,6 +141,7 @@ impl Message {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou { .. } => {
                     Needs::Nothing
                 }
+                RouteTalk::WhichWay => Needs::Nothing,
                 RouteTalk::Peek
                 | RouteTalk::InTransit
                 | RouteTalk::Check(_)
@@ -160,14 +161,17 @@ impl Message {
                 | FeedTalk::Word(WordTalk::Wanted | WordTalk::WantedOutcome(_)) => Needs::Admission,
                 FeedTalk::Word(WordTalk::Joint(..)) => Needs::Nothing,
                 FeedTalk::Word(_) => Needs::Seat,
-                FeedTalk::Unsubscribe | FeedTalk::Batch(..) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
-                    Needs::Nothing
-                }
+                FeedTalk::Unsubscribe
+                | FeedTalk::Batch(..)
+                | FeedTalk::Snapshot { .. }
+                | FeedTalk::Attachment
+                | FeedTalk::ClockGains => Needs::Nothing,
             },
             Self::Seat(_, talk) => match talk {
                 // A group of none but the expelled must be able to hand its cell on.
                 SeatTalk::PollCandidate { .. } => Needs::Lineage,
                 SeatTalk::Invite { .. } | SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => Needs::Seat,
+                SeatTalk::Forewarn => Needs::Admission,
             },
             Self::Offer(_, talk) => match talk {
                 OfferTalk::Woken { .. } | OfferTalk::Retiring | OfferTalk::Room { .. } | OfferTalk::Clock(_) => {
@@ -205,11 +209,15 @@ impl Message {
     pub fn calls_for_lineage(&self) -> bool {
         !matches!(self.needs(), Needs::Nothing | Needs::Seat)
             || matches!(self, Self::Seat(_, SeatTalk::Prepare { .. }))
-            || matches!(self, Self::Overlay(overlay::Message::Answer { value: Some(_), .. }))
-            || matches!(
-                self,
-                Self::Request(_, CellRequest::FromCell { body: CellMessage::Offer { .. } | CellMessage::Hello, .. })
-            )
+            || matches!(self, Self::Overlay(overlay::Message::Answer { value: Some(hint), .. }) if !hint.is_hearsay())
+            || match self {
+                Self::Request(_, CellRequest::FromCell { body, hint, .. }) => match body {
+                    CellMessage::Offer { .. } | CellMessage::Hello => true,
+                    CellMessage::Reserved { .. } => !hint.voters.is_empty(),
+                    _ => false,
+                },
+                _ => false,
+            }
     }
 
     /// Whether a traveller waits for it, and nothing follows it that would show its loss.
@@ -241,7 +249,7 @@ impl Message {
             )
             | Self::Request(_, CellRequest::Thaw(_, ThawTalk::Cede(cell, _)))
             | Self::Deposit { custodian: cell, .. }
-            | Self::Seat(cell, SeatTalk::Invite { .. })
+            | Self::Seat(cell, SeatTalk::Invite { .. } | SeatTalk::Forewarn)
             | Self::Seat(_, SeatTalk::Prepare { parent: cell, .. } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
             Self::Request(..) | Self::Seat(_, SeatTalk::PollCandidate { .. }) | Self::Offer(..) | Self::Compare(..) => {
                 None

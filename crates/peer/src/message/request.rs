@@ -57,7 +57,7 @@ pub(crate) enum CellRequest {
     Gauged(Vitals),
     Snapshot(Tag),
     /// With the sender's login, unless it has yet to log in.
-    Mail(Tag, Box<crate::cell::Posting>, Option<Login>),
+    Mail(Tag, Box<crate::cell::Posting>),
     /// To the home of an invite's maker: let me in.
     Apply(Box<Application>),
     /// With a number that comes back in the answer.
@@ -158,6 +158,8 @@ pub(crate) enum CellMessage {
         vitals: Vitals,
         /// Those that the avatar is under.
         rules: u16,
+        /// Until the source gives up.
+        left_ms: u16,
     },
     Reserved {
         player: PlayerId,

@@ -51,6 +51,10 @@ impl Hint {
         Self { config: Index(0), ..self }
     }
 
+    pub fn is_hearsay(&self) -> bool {
+        self.config == Index(0)
+    }
+
     pub fn majority(&self) -> usize {
         (self.voters.len() + usize::from(self.vacant)) / 2 + 1
     }
@@ -110,6 +114,8 @@ pub(crate) enum RouteTalk {
     Check(Box<Assertion>),
     /// A voter that cannot tell says nothing.
     Checked(Box<Assertion>, bool),
+    /// From a signpost: who coordinates? Directions will do.
+    WhichWay,
 }
 
 /// What a player does not take from one voter alone.

@@ -16,6 +16,13 @@ pub(crate) enum SuccessorTalk {
     Heard,
 }
 
+impl SuccessorTalk {
+    /// Whether its sender is a peer of the successor, and does not merely pass the news on.
+    pub fn is_first_hand(&self, sender: wire::PeerId) -> bool {
+        matches!(self, Self::Notice(notice) if notice.contacts.first().is_some_and(|it| it.id == sender))
+    }
+}
+
 /// Anybody may pass it on, since all but the addresses is signed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Notice {

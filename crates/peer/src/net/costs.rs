@@ -53,12 +53,15 @@ impl<'a> Costs<'a> {
 
     /// Milliseconds that an action would lose to this coordinator: to distance, to its uplink and to its processor.
     pub fn of_site(&self, site: &Site) -> u32 {
-        let trips_ms = self.focus.round_trip_ms(site) + site.commit_ms(&self.voters, self.voters.len() / 2 + 1);
+        let commit_ms = site.commit_ms(&self.voters, self.voters.len() / 2 + 1);
+        // A crowd's disk is never idle, so an entry waits for half a sync and then its own. No draft leaves until then.
+        let writing_ms = if self.crowd >= CROWD { 3 * u32::from(site.vitals.sync_ms) / 2 } else { 0 };
+        let trips_ms = self.focus.round_trip_ms(site) + commit_ms.max(commit_ms / 2 + writing_ms);
         // A crowd is itself the load, so whoever has it would always look worse than its equals. A large one has more to lose by a
         // line that is overrun, or hard to call, than by distance.
         let trips_ms = if self.crowd >= LARGE_CROWD { trips_ms / 2 } else { trips_ms };
         let (way_ms, delay_ms) = match self.crowd >= CROWD {
-            true => (trips_ms + 2 * site.calling_ms(), site.vitals.delay_ms.saturating_sub(site.vitals.load_ms)),
+            true => (trips_ms + 2 * site.calling_ms(), site.vitals.foreign_delay_ms()),
             false => (trips_ms + site.calling_ms(), site.vitals.delay_ms),
         };
         let computing_ms = if self.crowd >= CROWD { site.computing_ms(self.crowd) } else { 0 };

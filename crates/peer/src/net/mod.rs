@@ -14,6 +14,7 @@ mod goodbye;
 mod orders;
 mod processor;
 mod providers;
+mod rehearsal;
 mod rendezvous;
 mod repeats;
 mod sessionless;
@@ -86,9 +87,15 @@ pub(crate) enum Signal {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Quest {
     Route(CellId),
+    /// The same for a traveller, whom a signpost's word will do.
+    Way(CellId),
     /// A member that has lost its group looks for it.
     Kin(CellId),
     Recruits(CellId),
+    /// Those who hosted a cell under this key, in the world that this one succeeds.
+    OldHosts(CellId, Key),
+    /// Anybody who might have a chunk that is lost.
+    Strangers(Key),
     Census(Key),
     /// Somebody to count a range of keys, for the world's figures.
     Range(Key),
@@ -177,6 +184,8 @@ impl Net {
             return self.bundles.push(self.now, to, Item::Whole(head), Some(Box::new(message)));
         }
         let care = match &message {
+            // A second copy saves a round trip now and then, and costs both ends a datagram every time.
+            Message::Request(..) if !self.starvation_with(to.id).is_zero() => Care::Reliable,
             Message::Request(_, CellRequest::Act { .. }) => Care::Twice,
             message if message.is_step_of_a_crossing() => Care::Twice,
             Message::Group(_, message) if message.is_repeated() => Care::Repeated,
@@ -315,17 +324,21 @@ impl Net {
 
     pub fn look_up(&mut self, quest: Quest) -> LookupId {
         // An orphan seeks the very ones who are absent. And beyond a few friends, whom a peer believes rests on who was not found.
-        if matches!(quest, Quest::Kin(_)) || matches!(quest, Quest::Route(_)) && !self.is_small_world() {
+        if matches!(quest, Quest::Kin(_)) || matches!(quest, Quest::Route(_) | Quest::Way(_)) && !self.is_small_world()
+        {
             self.overlay.hope_again();
         }
         let lookup = match quest {
             Quest::Route(cell) | Quest::Kin(cell) => self.overlay.find_cell(self.now, self.key(cell), cell),
+            Quest::Way(cell) => self.overlay.find_way(self.now, self.key(cell), cell),
             // A crossing waits for it, and a friend who is back is soon recruited.
             Quest::Founders { child, .. } => self.overlay.find_peers_at_hand(self.now, self.key(child)),
             Quest::Recruits(cell) | Quest::Holders { ward: cell, .. } => {
                 self.overlay.find_peers(self.now, self.key(cell))
             }
-            Quest::Census(key) | Quest::Range(key) => self.overlay.find_peers(self.now, key),
+            Quest::Census(key) | Quest::Range(key) | Quest::Strangers(key) | Quest::OldHosts(_, key) => {
+                self.overlay.find_peers(self.now, key)
+            }
         };
         self.quests.insert(lookup, quest);
         lookup
@@ -363,6 +376,11 @@ impl Net {
     /// asker will repeat is then better not answered: the repeats would soon leave room for nothing else.
     pub fn is_backed_up(&self) -> bool {
         self.wait() > BACKED_UP
+    }
+
+    /// The same for the answers to lookups, which wait behind the game.
+    pub fn is_behind_with_lookups(&self) -> bool {
+        self.is_backed_up() || self.links.lookups_waiting(self.now) > BACKED_UP
     }
 
     /// Whether too few peers are running to fill a group, as far as this one knows. Then it knows them all.
@@ -443,14 +461,26 @@ impl Net {
         }
     }
 
+    /// Takes a rehearsal's next step, if one is due.
+    pub fn exercise(&mut self) {
+        let (datagrams, told) = self.processor.exercise(self.now, self.links.datagrams());
+        if datagrams > 0 {
+            self.effects.push(Effect::Exercise { datagrams });
+        }
+        if let Some(coordinator) = told {
+            self.links.set_datagram_limit(self.processor.limit_per_s());
+            self.links.tell_vitals(self.now, &[coordinator]);
+        }
+    }
+
     /// Call it once all of a turn's datagrams have left.
     pub fn end_turn(&mut self) {
         let had_limit = self.processor.limit_per_s() > 0;
         self.processor.end_turn(self.now, self.links.datagrams());
+        self.links.set_datagram_limit(self.processor.limit_per_s());
         if !had_limit && self.processor.lapse(self.now) > LONG_LAPSE {
             self.links.warn_of_lateness(self.now);
         }
-        self.links.set_datagram_limit(self.processor.limit_per_s());
     }
 
     /// Much work is coming, and this peer may have time for only so many datagrams a second.
@@ -485,6 +515,7 @@ fn class_of(message: &Message) -> Class {
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,
         Message::Doors(_) => Class::Lookup,
+        Message::Overlay(overlay::Message::Answer { value: Some(hint), .. }) if hint.is_hearsay() => Class::Event,
         Message::Overlay(_) | Message::HostName(_) | Message::Seat(_, SeatTalk::PollCandidate { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.
         Message::Seat(..) | Message::Offer(..) => Class::Commit,
@@ -538,12 +569,12 @@ impl Liveness for Peers<'_> {
         !self.net.bundles.manner.begins_nothing
     }
 
-    fn is_at_leisure(&self) -> bool {
-        self.net.bundles.manner.is_bundled
-    }
-
     fn is_copying_to(&self, peer: PeerId) -> bool {
         [Class::View, Class::Rescue].into_iter().any(|class| self.net.links.has_backlog_for(peer, class))
+    }
+
+    fn has_entries_queued_for(&self, peer: PeerId) -> bool {
+        self.net.links.has_backlog_for(peer, Class::Lookup)
     }
 
     fn is_copying(&self) -> bool {

@@ -107,3 +107,22 @@ impl Net {
         self.rng.choice(warm).and_then(|peer| self.links.contact(peer))
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 602: one of the two is gone")]
+fn two_rival_patches_that_an_earlier_release_has_confirmed_both_hold() {
+    use game::Game;
+
+    let founder = wire::Identity::from_secret([1; 32]);
+    let world = World { admission: wire::Admission::Relaxed, ..World::new([0; 32], 3, 9) }.founded_by(founder.id());
+    let (game, mut orders) = (rules::Driftmoor, Orders::default());
+    let changes = [("ticks = 15", "ticks = 17"), ("ticks = 30", "ticks = 33")];
+    for (was, is) in changes {
+        let tables = game.read_tables(&[], &game.write_tables(&[]).replacen(was, is, 1)).unwrap();
+        assert_eq!(tables.changes.len(), 1);
+        let terms = wire::OrderTerms { tables: tables.encoded, ..wire::OrderTerms::first(game.id()) };
+        orders.take(&world, Order::sign(&founder, &world, None, terms).unwrap());
+    }
+    let text = game.write_tables(&orders.latest().unwrap().terms.tables);
+    assert!(changes.iter().all(|(_, is)| text.contains(is)), "known issue 602: one of the two is gone");
+}

@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use wire::Time;
+use wire::{PeerId, Time};
+
+use super::rehearsal::{Rehearsal, Step};
 
 /// A turn that handles this many datagrams is followed by a timer. An entry of a small cell has fewer.
 const BURST: u64 = 20;
@@ -28,6 +30,8 @@ const DOUBLES_AFTER: (Duration, Duration) = (Duration::from_secs(2), Duration::f
 const REMEMBERED: Duration = Duration::from_secs(300);
 /// The same for a limit that is only suspected.
 const DOUBT_DOUBLES_AFTER: Duration = Duration::from_millis(1000);
+/// A rehearsal stands for this long, and for the second time if a coordinator has just met its own limit.
+const REHEARSED: (Duration, Duration) = (Duration::from_secs(60), Duration::from_secs(3));
 const LONGEST_DEBT: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
@@ -41,6 +45,12 @@ pub(crate) struct Processor {
     /// Datagrams a second, and when they were last too many.
     limit: Option<(f32, Time)>,
     doubles_after: Duration,
+    forget_at: Time,
+    /// With the coordinator who is to hear of a failure.
+    rehearsal: Option<(Rehearsal, PeerId)>,
+    rehearsed_at: Option<Time>,
+    /// The datagrams that all rehearsals' work stands for.
+    exercised: u64,
     doubt: Option<(f32, Time)>,
     /// When the share will have had time for all that was handled.
     done_by: Time,
@@ -54,9 +64,43 @@ struct Span {
 }
 
 impl Processor {
+    /// Begins a rehearsal for the sake of `coordinator`'s crowd, unless the answer is known.
+    pub fn rehearse(&mut self, now: Time, coordinator: PeerId, is_urgent: bool) {
+        let stands_for = if is_urgent && self.limit.is_none() { REHEARSED.1 } else { REHEARSED.0 };
+        if self.rehearsal.is_none() && self.rehearsed_at.is_none_or(|at| now - at >= stands_for) {
+            self.rehearsal = Some((Rehearsal::new(now), coordinator));
+        }
+    }
+
+    /// Whether a rehearsal has lately shown that it can carry a crowd.
+    pub fn is_proven(&self, now: Time) -> bool {
+        self.limit.is_none() && self.rehearsed_at.is_some_and(|at| now - at < REHEARSED.0)
+    }
+
+    /// Returns the idle work that this turn is to do, in datagrams, and whom to tell of a limit that it has just found.
+    pub fn exercise(&mut self, now: Time, datagrams: u64) -> (u32, Option<PeerId>) {
+        let Some((rehearsal, coordinator)) = self.rehearsal.as_mut().filter(|(it, _)| now >= it.wake()) else {
+            return (0, None);
+        };
+        let told = match rehearsal.step(now, datagrams + self.exercised) {
+            Step::Work(work) => {
+                self.exercised += u64::from(work);
+                return (work, None);
+            }
+            Step::Passed => None,
+            Step::Failed(per_s) => {
+                (self.limit, self.forget_at) = (Some((per_s.max(LEAST_PER_S), now)), now + REMEMBERED);
+                self.doubles_after = self.doubles_after.max(DOUBLES_AFTER.0);
+                Some(*coordinator)
+            }
+        };
+        (self.rehearsal, self.rehearsed_at) = (None, Some(now));
+        (0, told)
+    }
+
     /// Call it after each turn, with the count of all `datagrams` that were ever sent or received.
     pub fn end_turn(&mut self, now: Time, datagrams: u64) {
-        let (last, before, after) = self.turn;
+        let ((last, before, after), datagrams) = (self.turn, datagrams + self.exercised);
         let is_late = self.timer.take_if(|due| now >= *due).is_some_and(|due| now - due > PUNCTUAL);
         if now - last > PAUSE {
             self.span = None;
@@ -86,6 +130,8 @@ impl Processor {
         if span.late_turns > 1 && 4 * span.lost >= 3 * (now - span.began) {
             let again = self.limit.map_or(Duration::ZERO, |_| 3 * self.doubles_after);
             (self.limit, self.doubles_after) = (Some((per_s, now)), again.clamp(DOUBLES_AFTER.0, DOUBLES_AFTER.1));
+            let remembered = if self.doubles_after < DOUBLES_AFTER.1 { 2 * self.doubles_after } else { REMEMBERED };
+            self.forget_at = self.forget_at.max(now + remembered);
         } else if let Some((limit, _)) = &mut self.limit
             && span.late_turns == 0
             && per_s > *limit
@@ -93,8 +139,7 @@ impl Processor {
             // A single span may have been run on time that was saved up.
             *limit += (per_s - *limit) / 8.0;
         }
-        let remembered = if self.doubles_after < DOUBLES_AFTER.1 { 2 * self.doubles_after } else { REMEMBERED };
-        self.limit.take_if(|(_, at)| now - *at > remembered);
+        self.limit.take_if(|_| now > self.forget_at);
     }
 
     /// Zero if it has lately had time for everything.
@@ -114,7 +159,12 @@ impl Processor {
 
     /// Whether it is at its limit, and this very turn has been waited for so long.
     pub fn has_waited(&self, now: Time, span: Duration) -> bool {
-        self.limit.is_some() && self.timer.is_some_and(|due| now - due >= span)
+        self.limit.is_some() && self.overdue(now) >= span
+    }
+
+    /// How late this very turn is, if the one before was busy.
+    pub fn overdue(&self, now: Time) -> Duration {
+        self.timer.map_or(Duration::ZERO, |due| now - due)
     }
 
     /// How long work that can be spread out should wait.
@@ -134,7 +184,7 @@ impl Processor {
     }
 
     pub fn wake(&self) -> Time {
-        self.timer.unwrap_or(Time::NEVER)
+        self.timer.unwrap_or(Time::NEVER).min(self.rehearsal.as_ref().map_or(Time::NEVER, |(it, _)| it.wake()))
     }
 }
 
@@ -161,6 +211,23 @@ mod tests {
     fn a_limit_that_was_met_only_once_is_soon_forgotten() {
         assert_eq!(after_turns(&[[25, 25, 100, 100, 100].as_slice(), &[30; 170]].concat()).limit_per_s(), 0);
         assert!(after_turns(&[[100; 20].as_slice(), &[30; 170]].concat()).limit_per_s() > 0);
+    }
+
+    /// What a rehearsal finds on a processor that takes so long for each datagram.
+    fn rehearsed(each: Duration) -> u16 {
+        let (mut processor, mut now) = (Processor::default(), Time(0));
+        processor.rehearse(now, PeerId([0; 32]), false);
+        while processor.rehearsal.is_some() {
+            let (work, _) = processor.exercise(now, 0);
+            processor.end_turn(now, 0);
+            now = processor.wake().max(now + each * work);
+        }
+        processor.limit_per_s()
+    }
+
+    #[test]
+    fn a_rehearsal_finds_the_limit_of_a_processor_that_could_not_carry_a_crowd_and_of_no_other() {
+        assert_eq!([55, 250, 1000, 4000].map(|us| rehearsed(Duration::from_micros(us))), [0, 0, 1000, 250]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use link::{Asked, Brief, Care, Class};
 use wire::{Bytes, Contact, Index, PeerId};
 
 use super::Net;
-use crate::message::{Message, RouteTalk};
+use crate::message::{Hint, Message, RouteTalk};
 use crate::sizes::GROUP_SIZE;
 
 /// What goes round an answer: a datagram's header, and the fields of a hint or of a lineage's message.
@@ -32,7 +32,8 @@ impl Net {
         self.asker.filter(|&(asker, _)| asker == to.id).map(|(_, asked)| asked)
     }
 
-    pub(super) fn send_briefly(&mut self, to: &Contact, how: (Class, Care), message: &Message, head: Bytes) {
+    pub(super) fn send_briefly(&mut self, to: &Contact, (class, care): (Class, Care), message: &Message, head: Bytes) {
+        let how = (class, if care == Care::Reliable && message.is_part_of_a_search() { Care::Repeated } else { care });
         let brief = match message.is_question() {
             true => Brief::Question { answer_len: self.answer_len(message) },
             false => Brief::Statement,
@@ -61,6 +62,13 @@ impl Net {
         }
     }
 
+    /// Among strangers, a coordinator that cannot be reached directly is tried through the other voters.
+    pub fn name_go_betweens(&mut self, hint: &Hint) {
+        if let Some(coordinator) = hint.coordinator.filter(|_| self.is_large_world()) {
+            self.links.suggest_go_betweens(self.now, coordinator.id, &hint.voters);
+        }
+    }
+
     /// The way to a peer, if a message to it would leave at once.
     pub fn contact_at_hand(&self, peer: PeerId) -> Option<Contact> {
         let in_session = || self.links.contact(peer).filter(|_| self.links.is_warm(self.now, peer));
@@ -86,6 +94,7 @@ impl Net {
                 2 * WRAPPING + lineage() + contacts(GROUP_SIZE + 1)
             }
             Message::Route(_, RouteTalk::Where { .. }) => WRAPPING + contacts(1),
+            Message::Route(_, RouteTalk::WhichWay) => WRAPPING + contacts(3),
             Message::Route(_, RouteTalk::WhereAreYou { .. }) => 2 * (WRAPPING + contacts(GROUP_SIZE + 1)) + lineage(),
             Message::Overlay(query) if self.overlay.is_awaited(query) => {
                 WRAPPING + contacts(overlay::MAX_CONTACTS) + query.cell().map_or(0, |_| WRAPPING + lineage())

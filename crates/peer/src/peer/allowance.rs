@@ -132,6 +132,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         // A datagram, or a small command in the log.
         Message::Overlay(overlay::Message::Query { .. } | overlay::Message::Addresses { .. })
         | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou { .. } | RouteTalk::WhyStalled)
+        | Message::Route(_, RouteTalk::WhichWay)
         | Message::Seat(_, SeatTalk::PollCandidate { .. })
         | Message::Request(_, CellRequest::Thaw(..) | CellRequest::IsBorn(_))
         | Message::Request(

@@ -159,6 +159,7 @@ impl Peer {
         // What a folder saw before it was restored may be older than what its player has seen since.
         let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
         player.recall(game, last_seen, record(Record::Shown));
+        player.bearing = record(Record::Bearing).and_then(|it| decode(it).ok()).filter(|&it| world.contains(it));
         player.recall_position(record(Record::SeenPosition));
         let doors = Doors::load(&mut env, record(Record::Doors), invite.map_or(&[], |invite| &invite.doors));
         let inquiries = Inquiries::new(&mut env.net);

@@ -39,12 +39,14 @@ impl Peer {
         self.env.alter(|lie, env| lie.tends(env));
         self.show_left_behind();
         self.tend_bans();
+        self.call_own_door();
         self.player.rest_if_unneeded(&mut self.env);
         self.overviews.forget_old_sums(self.env.net.now);
+        let waits_its_turn = self.waits_its_turn_to_join();
         let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;
         net.links.set_date(net.date());
         self.allowances.forget_the_paid(net.now);
-        if !self.player.is_arriving(net.now) {
+        if !self.player.is_arriving(net.now) && !waits_its_turn {
             net.overlay.resume_join(net.now);
             net.links.put_off_probes(net.now);
         }
@@ -81,7 +83,7 @@ impl Peer {
         self.rounds += 1;
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE) {
             self.host_names.forget_who_was_told();
-            self.doors.forget_who_was_told();
+            self.doors.forget_the_past(net);
             let Net { lineages, links, overlay, now, .. } = net;
             lineages.sweep(|peer| {
                 links.heard(peer) || links.met_briefly(*now, peer).is_some() || overlay.is_in_touch(peer)

@@ -247,9 +247,10 @@ impl Peer {
             is_hidden: net.links.own_vitals().reach.is_hidden(),
             go_between: net.me.via.map(|via| via.id),
             mapped: self.mapped,
-            through_door: net.links.own_door().and_then(|door| Some(self.doors.url_of(door.id)?.to_string())),
+            through_door: net.links.answering_door().and_then(|door| Some(self.doors.url_of(door.id)?.to_string())),
             dht_answers: self.dht.answers,
             dht_refuses: self.dht.refuses,
+            symmetric_routers: self.dht.routers,
             cell: self.player.cell(),
             contacts: net.overlay.len() as u32,
             contact_addrs: net

@@ -175,6 +175,12 @@ impl Peer {
             _ if host.gainsays(&env.net, from.id, &message) => {}
             Message::Overlay(message) => {
                 let hint = message.cell().and_then(|cell| host.hint(&env.net, cell));
+                if let overlay::Message::Query { nonce, cell: Some(cell), takes_directions, .. } = message
+                    && let Some(way) = env.routes.signpost(&mut env.net, cell, hint.as_ref(), takes_directions)
+                {
+                    let answer = overlay::Message::Answer { nonce, contacts: Vec::new(), value: Some(way) };
+                    return env.net.send(&from, Message::Overlay(answer));
+                }
                 let elsewhere = message.cell().filter(|_| hint.is_none());
                 let is_trusted = env.net.asker.is_none() && admission::is_trusted(&mut env.net, from);
                 env.net.overlay.receive_from(env.net.now, from, is_trusted, message, |_| hint);
@@ -184,7 +190,12 @@ impl Peer {
                 self.doors.greet(&mut env.net, &from);
                 elsewhere.inspect(|&cell| self.direct_newcomer(from, cell));
             }
-            Message::Successor(talk) => self.successors.on_talk(&mut self.env, &self.host, from, talk),
+            Message::Successor(talk) => {
+                if talk.is_first_hand(from.id) {
+                    self.doors.on_gone_to_a_successor(&mut env.net, from.id);
+                }
+                self.successors.on_talk(&mut self.env, &self.host, from, talk)
+            }
             Message::Bans(BanTalk::LeftBehind(part)) => self.on_left_behind(from, *part),
             Message::Bans(BanTalk::Noted) => self.on_left_behind_noted(from.id),
             Message::Bans(talk) => self.on_ban_talk(from, talk),
@@ -256,6 +267,7 @@ impl Peer {
                 host.offer_to_witness(&mut env.net, from, cell, config);
                 host.on_where(env, from, cell, doubt, config)
             }
+            Message::Route(cell, RouteTalk::WhichWay) => host.give_directions(&mut env.net, from, cell),
             Message::Copies(talk) => self.on_copy_talk(from, talk),
             Message::Route(cell, RouteTalk::InTransit) => host.show_transit(env, from, cell),
             Message::Route(cell, RouteTalk::Check(assertion)) => host.on_check(env, from, cell, assertion),
@@ -265,7 +277,7 @@ impl Peer {
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
             Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
             Message::Route(cell, RouteTalk::Here(hint)) => {
-                let is_hearsay = hint.config == wire::Index(0);
+                let is_hearsay = hint.is_hearsay();
                 self.overviews.on_hint(&env.net, &env.routes, from.id, cell, &hint);
                 host.on_hint(env, from, cell, hint);
                 is_hearsay.then(|| env.routes.on_directions(&mut env.net, cell));

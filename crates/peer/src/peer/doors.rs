@@ -11,6 +11,18 @@ impl Peer {
         self.doors.open(&mut self.env.net, url);
     }
 
+    /// Why this door must send its visitors elsewhere, if it must. The words are for them.
+    pub fn why_closed_to_visitors(&self) -> Option<&'static str> {
+        let ordered = self.env.net.orders.latest().map(|order| order.rules().version);
+        if self.admission().is_turned_away() {
+            Some("this door's owner is shut out of the world")
+        } else if ordered > Some(self.env.game.id().version) {
+            Some("this door's owner has yet to update it")
+        } else {
+            None
+        }
+    }
+
     /// The best first.
     pub fn doors(&self) -> Vec<Door> {
         self.doors.all(&self.env.net).collect()

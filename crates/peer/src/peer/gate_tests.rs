@@ -16,7 +16,7 @@ const OPEN: [(&str, &str); 7] = [
     (
         "a newcomer needs them",
         "Overlay, Request Apply, Route Where, Route Here, Route NotHere, Route WhereAreYou, Answer Beside, \
-        Admission Who, Admission Lineage",
+        Admission Who, Admission Lineage, Route WhichWay",
     ),
     (
         "signed or hashed",
@@ -25,7 +25,7 @@ const OPEN: [(&str, &str); 7] = [
     (
         "only from one whom we asked",
         "Chunk Lack, Chunk Busy, Feed Unsubscribe, Feed Batch, Feed Snapshot, Feed Attachment, Feed Draft, \
-        Feed Word Joint, Successor Heard",
+        Feed ClockGains, Feed Word Joint, Successor Heard",
     ),
     (
         "only from a member of the configuration",

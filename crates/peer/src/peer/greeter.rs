@@ -64,7 +64,10 @@ impl Peer {
     /// A cell that all newcomers want is known to those who came before them, which spares its hosts most of their lookups.
     pub(super) fn direct_newcomer(&mut self, asker: Contact, cell: CellId) {
         let Env { net, routes, .. } = &mut self.env;
-        if net.lineage(asker.id).is_none() && routes.vouched(net.now, cell).is_some() && !net.is_backed_up() {
+        if net.lineage(asker.id).is_none() && routes.vouched(net.now, cell).is_some() && !net.is_backed_up()
+        // The asker would hear witnesses at once.
+        && !routes.is_crowded(net.now, cell)
+        {
             routes.give_directions(net, cell, &asker);
         }
     }

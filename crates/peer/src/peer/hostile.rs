@@ -163,6 +163,11 @@ pub fn kinds_of(bytes: &[u8]) -> Option<(Vec<String>, usize)> {
     Some((kinds(&message), bytes.len() - rest.len()))
 }
 
+/// The cell whose coordinator appends by this packet.
+pub fn appends_to(head: &[u8]) -> Option<CellId> {
+    if let Message::Group(cell, message) = message_in(head)? { message.progress().map(|_| cell) } else { None }
+}
+
 pub fn is_a_bundle(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Bundle(_)))
 }
@@ -271,6 +276,10 @@ impl Peer {
         self.env.planted = planted;
     }
 
+    pub fn planted(&self) -> wire::Planted {
+        self.env.planted
+    }
+
     /// As faulty memory might: this peer's state of `cell` takes an action that no log has, and no event shows.
     pub fn spoil(&mut self, cell: CellId, player: PlayerId, action: &[u8]) -> bool {
         self.host.state_to_spoil(cell).is_some_and(|state| state.spoil(player, action))
@@ -310,7 +319,9 @@ impl Peer {
             snapshot.config.index = snapshot.committed;
             snapshot
         };
-        let invite = |chunks, voters| Message::Seat(cell, SeatTalk::Invite { chunks, voters, ahead: 1, tick: Tick(0) });
+        let invite = |chunks, voters| {
+            Message::Seat(cell, SeatTalk::Invite { chunks, voters, ahead: 1, tick: Tick(0), is_for_crowd: false })
+        };
         let later = |member, proof| {
             Message::Compare(
                 cell,

@@ -44,6 +44,9 @@ const VISITS_AT_ONCE: usize = 16;
 const UNRECORDED: &str = "nothing was withdrawn: that is a long invite which its cell has yet to hear of. Withdraw it by its \
                           whole text, or once its maker has been online";
 
+const NO_ROOM: &str = "this expulsion was not made: the world keeps no more, and it would undo one of your own. Ask the \
+                       founder or a moderator for a ban, or have somebody else above that guest expel it";
+
 #[derive(Default)]
 pub(crate) struct Requests {
     open: Vec<Request>,
@@ -246,6 +249,7 @@ impl Peer {
                     reply(&mut self.env.net, request.asker.take(), |tag| Reply::Invite {
                         tag,
                         invite: invite.to_string(),
+                        link: invite.link(),
                     });
                     self.requests.unrecorded.insert(0, Permit::clone(permit));
                     self.requests.unrecorded.truncate(MAX_UNRECORDED);
@@ -353,8 +357,12 @@ impl Peer {
             Task::Record(invite) => {
                 let (is_recorded, is_full) = (lists(invite.code.id()), listing.is_full);
                 if is_recorded {
-                    let invite = Invite { permit: None, ..Invite::clone(invite) }.to_string();
-                    reply(net, request.asker, |tag| Reply::Invite { tag, invite });
+                    let invite = Invite { permit: None, ..Invite::clone(invite) };
+                    reply(net, request.asker, |tag| Reply::Invite {
+                        tag,
+                        invite: invite.to_string(),
+                        link: invite.link(),
+                    });
                 } else if is_full {
                     fail(net, request.asker, "your home cell has no room for more invites. Ask a friend to make one");
                 }
@@ -431,7 +439,7 @@ impl Peer {
         self.host.read(&self.env, home, judge).unwrap_or(Scope::ToReview)
     }
 
-    fn expel(&mut self, invite: &Found, guest: Option<PeerId>, has_cell_answered: bool) {
+    fn expel(&mut self, invite: &Found, guest: Option<PeerId>, has_cell_answered: bool) -> Result<(), &'static str> {
         let (net, maker, branch) = (&self.env.net, invite.maker.peer(), invite.maker.branch_of(invite.key));
         let by = &net.identity;
         let expulsion = match guest.map(|guest| self.scope(invite, guest, has_cell_answered)) {
@@ -439,6 +447,10 @@ impl Peer {
             None => Expulsion::sign(by, &invite.maker, invite.key, None),
         };
         let stamp = net.lineages.expulsions.stamp(by, &invite.maker, (branch, guest), net.lineages.bans.date);
+        let signed = Vec::from_iter([expulsion].into_iter().chain(stamp));
+        if !net.lineages.expulsions.has_room_for(&net.world, net.me.id, &signed) {
+            return Err(NO_ROOM);
+        }
         let is_unrecorded = |fellow: &&PeerId| {
             guest.is_some_and(|guest| guest != **fellow)
                 && invite.recorded.is_none_or(|it| !it.is_public() && !it.has_guest(**fellow))
@@ -449,8 +461,9 @@ impl Peer {
             self.requests.spared.extend(fellows);
             self.requests.write_spared(&mut self.env);
         }
-        self.publish_expulsions([expulsion].into_iter().chain(stamp).collect());
+        self.publish_expulsions(signed);
         self.requests.begin_reviews(&mut self.env.net);
+        Ok(())
     }
 
     /// Only an expulsion that names a key bars it from older invites in a folder that knows nothing of the expelled one.
@@ -466,7 +479,10 @@ impl Peer {
                 net.lineages.bans.date,
             ));
         }
-        self.publish_expulsions(expulsions);
+        // They are out already, which is not worth letting another back in.
+        if net.lineages.expulsions.has_room_for(&net.world, net.me.id, &expulsions) {
+            self.publish_expulsions(expulsions);
+        }
     }
 
     /// Does what the cell's list allows, or without one, what the lineages that we know do. Returns whether it is still open.
@@ -514,7 +530,10 @@ impl Peer {
                     return true;
                 }
                 _ => {
-                    self.expel(invite, guest, listing.is_some());
+                    if let Err(why) = self.expel(invite, guest, listing.is_some()) {
+                        fail(&mut self.env.net, request.asker, why);
+                        return false;
+                    }
                     if guest.is_none() {
                         self.name_the_expelled(invite);
                     }
@@ -542,8 +561,11 @@ impl Peer {
         let Some(shown) = net.lineages.of(guest).filter(|_| net.lineages.is_admitted(guest)) else { return Ok(()) };
         match shown.inviter().and_then(|maker| find(net, maker.peer(), None).remove(&shown.branch()?)) {
             Some(invite) if invite.maker.passes_through(net.me.id) => {
-                self.expel(&invite, Some(guest), false);
-                Ok(())
+                self.expel(&invite, Some(guest), false).map_err(|why| {
+                    format!(
+                        "player {guest:.8} has lost one place below you, but plays on by another invite, where {why}"
+                    )
+                })
             }
             _ => Err(format!(
                 "player {guest:.8} has lost its place below you, with all whom it invited from there. But it was last \

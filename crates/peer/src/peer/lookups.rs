@@ -19,9 +19,12 @@ impl Peer {
                         .is_some_and(|at| env.net.links.has_session_since(to.id, at)) => {}
                 overlay::Output::Send { to, message } => env.net.send(&to, Message::Overlay(message)),
                 overlay::Output::Found { lookup, from, value } => match env.net.quests.get(&lookup) {
-                    Some(&Quest::Route(cell)) if self.host.is_of_a_given_up_birth(env, cell, &value) => {}
-                    Some(&Quest::Route(cell)) => env.routes.on_found(&mut env.net, cell, from, value),
-                    Some(&Quest::Kin(cell)) => {
+                    Some(&(Quest::Route(cell) | Quest::Way(cell)))
+                        if self.host.is_of_a_given_up_birth(env, cell, &value) => {}
+                    Some(&(Quest::Route(cell) | Quest::Way(cell))) => {
+                        env.routes.on_found(&mut env.net, cell, from, value)
+                    }
+                    Some(&Quest::Kin(cell)) if !value.is_hearsay() => {
                         self.host.call_stale_host(&mut env.net, cell, from, &value);
                         env.routes.on_found(&mut env.net, cell, from, value);
                         self.host.on_kin_found(env, cell);
@@ -29,7 +32,9 @@ impl Peer {
                     _ => {}
                 },
                 overlay::Output::Done { lookup, closest } => match env.net.quests.remove(&lookup) {
-                    Some(Quest::Route(cell)) => env.routes.on_lookup_done(&mut env.net, cell, closest),
+                    Some(Quest::Route(cell) | Quest::Way(cell)) => {
+                        env.routes.on_lookup_done(&mut env.net, cell, closest)
+                    }
                     Some(Quest::Kin(cell)) => {
                         env.routes.weigh_lone_witnesses(&mut env.net, cell, !closest.is_empty());
                         self.host.on_kin_found(env, cell);
@@ -40,7 +45,7 @@ impl Peer {
                 },
                 // It says nothing of who is there.
                 overlay::Output::Refused { lookup } => match env.net.quests.remove(&lookup) {
-                    Some(Quest::Route(cell)) => env.routes.on_lookup_refused(env.net.now, cell),
+                    Some(Quest::Route(cell) | Quest::Way(cell)) => env.routes.on_lookup_refused(env.net.now, cell),
                     Some(quest) => self.host.on_lookup_refused(env, lookup, quest),
                     None => {}
                 },

@@ -62,6 +62,8 @@ use crate::{Batch, Effect, Input};
 
 /// The one periodic timer of an idle peer.
 const CHORES: Duration = Duration::from_secs(1);
+/// A peer that is awake anyway does them up to this much early, which saves a wake-up.
+const CHORES_EARLY: Duration = Duration::from_millis(200);
 /// Woken this much too late, the peer knows that it was paused.
 const PAUSED: Duration = Duration::from_secs(1);
 /// After a pause this long, a partner may be gone whom a running peer would have missed by now.
@@ -224,8 +226,13 @@ impl Peer {
             Input::DiscoveredInAncestor(found) => {
                 self.announcer.iter_mut().for_each(|it| it.on_discovered(net, &found))
             }
-            Input::DhtRound { answered, stored, sent } => {
+            Input::Punched(contact) => {
+                net.links.note_punched(now, &contact);
+                discovery::dial(net, contact);
+            }
+            Input::DhtRound { answered, stored, sent, routers } => {
                 self.dht = DhtUse {
+                    routers,
                     answers: Some(answered),
                     refuses: answered && !stored,
                     sent: self.dht.sent.saturating_add(sent),
@@ -282,6 +289,7 @@ impl Peer {
         effects.extend(self.unsynced.extract_if(.., |(due, _)| now >= *due).map(|(_, batch)| Effect::Write(batch)));
         self.announcer.iter_mut().for_each(|it| it.flush(&mut self.env.net, &mut self.successors));
         self.heed_fault();
+        self.env.net.exercise();
         effects.append(&mut self.env.net.effects);
         effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
         self.env.net.end_turn();
@@ -302,7 +310,7 @@ impl Peer {
             .chain([self.host.restoring_wake()])
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
             .chain([net.bundles.wake(), self.overviews.wake(), self.signer.wake(), self.filer.wake()])
-            .chain([net.processor.wake()])
+            .chain([net.processor.wake(), self.env.disk.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .chain(self.status_askers.iter().map(|asker| asker.due))
@@ -328,9 +336,13 @@ impl Peer {
         if now - self.chores_at > SLEPT {
             self.caught_up_at = now + CATCHING_UP;
         }
-        if now - self.chores_at > PAUSED {
+        let lapse = now - self.chores_at;
+        if lapse > PAUSED {
             self.chores_at = now;
             self.env.disk.forgive(now);
+        }
+        // A starved peer is often that late, and its partners bear with it. To probe all its groups each time would keep it starved.
+        if lapse > PAUSED + self.env.net.links.starvation(now) {
             self.host.stir_all(true);
         }
     }
@@ -364,8 +376,8 @@ impl Peer {
         if self.env.net.overlay.take_news_of_a_move() {
             self.save_contacts_and_clocks();
         }
-        if now >= self.chores_at {
-            self.chores_at = now + CHORES;
+        if now + CHORES_EARLY >= self.chores_at {
+            self.chores_at = self.chores_at.max(now) + CHORES;
             self.do_chores();
         }
     }

@@ -26,6 +26,12 @@ impl Peer {
         self.env.net.overlay.len()
     }
 
+    /// Whether that peer has been heard lately, and still answers.
+    pub fn hears(&self, peer: wire::PeerId) -> bool {
+        let Net { links, now, .. } = &self.env.net;
+        links.is_warm(*now, peer) && links.health(peer) == link::Health::Up
+    }
+
     pub fn outlook(&self) -> Outlook {
         let net @ Net { overlay, world, links, lineages, me, .. } = &self.env.net;
         let is_alone = overlay.is_empty() || !overlay.is_joined();

@@ -11,7 +11,10 @@ impl Peer {
     pub(super) fn on_overview_talk(&mut self, from: Contact, talk: OverviewTalk) {
         if let OverviewTalk::Count { depth: ONE_PEER, .. } = talk {
             let mut figures = Box::<Figures>::default();
-            figures.releases.count(self.env.game.id().version);
+            // A visitor runs no program of its own, and an order for a release must count only those who host.
+            if self.visitor.is_none() {
+                figures.releases.count(self.env.game.id().version);
+            }
             self.player.add_figures(self.env.net.now, &mut figures);
             self.host.add_figures(&self.env, &mut figures);
             figures.attendance.born.extend(self.env.routes.born_cells());

@@ -76,7 +76,7 @@ impl Peer {
             Message::Vetting(_, VettingTalk::Unanswered(player, Some(it))) => {
                 *player == from.id && self.is_barred(from.id, &it.action)
             }
-            Message::Request(_, CellRequest::Mail(_, it, _)) => {
+            Message::Request(_, CellRequest::Mail(_, it)) => {
                 !it.mail.is_read_mark() && self.is_barred(from.id, &it.mail.action)
             }
             _ => false,

@@ -40,6 +40,11 @@ impl Peer {
         self.successors.expect_copies();
     }
 
+    /// Before the first input: the shell has this peer's folder of the `old` world, and reads a chunk from that if need be.
+    pub fn inherit_chunks(&mut self, old: wire::World) {
+        self.env.chunks.inherit(old, self.announcer.as_ref().and_then(|it| it.founder()));
+    }
+
     /// Whether its world is a successor that this key has founded.
     pub fn has_refounded(&self) -> bool {
         self.announcer.as_ref().is_some_and(|it| it.founder() == Some(self.env.net.me.id))

@@ -12,6 +12,9 @@ const SEATS_A_MS: (u32, u32) = (16, 1);
 const OUTER_MS: u32 = 3;
 /// A group moves if that would save each action so much: in a large world, and among few.
 const WORTH_A_COPY_MS: (u32, u32) = (8, 50);
+/// Nor for less than so many errors of a location. Waits for a processor blur all locations, and the best of thirty blurred ones always
+/// seems better than the group. The copies then make the processors busier: `journal/work-for-nothing.md`.
+const ERRORS_IN_A_GAIN: u32 = 6;
 /// For each such gain more, another recruit copies at the same time.
 const WORTH_ANOTHER_MS: u32 = 12;
 /// Half a minute more outweighs any usual difference in load or place. Even the longest copy does not outweigh an ocean among few.
@@ -84,10 +87,17 @@ impl Aim {
         let best = spread.choose(candidates, MAJORITY);
         let action_ms = |group| best_coordinator(&self.focus, group).map_or(0, |(ms, _)| ms);
         let least = if self.is_coarse { WORTH_A_COPY_MS.1 } else { WORTH_A_COPY_MS.0.max(action_ms(&best) / 16) };
+        let least = least.max(ERRORS_IN_A_GAIN * typical_error_ms(voters.iter().chain(&best)));
         let Some(more) = action_ms(voters).checked_sub(action_ms(&best) + least) else { return Vec::new() };
         let outsiders = best.into_iter().filter(|it| voters.iter().all(|voter| voter.id != it.id));
         outsiders.take(1 + (more / WORTH_ANOTHER_MS) as usize).collect()
     }
+}
+
+fn typical_error_ms<'a>(sites: impl Iterator<Item = &'a Site>) -> u32 {
+    let mut errors = Vec::from_iter(sites.filter_map(|it| it.vitals.location).map(|it| it.error_ms));
+    errors.sort_unstable();
+    errors.get(errors.len() / 2).copied().unwrap_or(0).into()
 }
 
 /// With what an action would take, if the quickest of the others were its voters.
@@ -191,5 +201,22 @@ mod tests {
         let recruits = |voters: &[Site]| by_continent(&aim.recruits(Spread::default(), voters, candidates(&sites)));
         assert_eq!(recruits(&in_europe), [0, 0, 5]);
         assert_eq!(recruits(&chosen(Spread::default(), &aim, &sites)), [0; 3]);
+    }
+
+    #[test]
+    fn blurred_locations_move_a_group_over_an_ocean_but_not_within_a_continent() {
+        let recruits = |error_ms, away: (i16, i16)| {
+            let place = |n: u8| {
+                let mut site = Site { id: PeerId([n; 32]), ..site(2) };
+                let (x, y) = if n < 9 { away } else { CONTINENTS[ASIA] };
+                site.vitals.location = Some(Location { x, y, height: 12, error_ms });
+                site
+            };
+            let sites = Vec::from_iter((0..32).map(place));
+            for_an_asian(40_000, &sites).recruits(Spread::default(), &sites[..9], candidates(&sites)).len()
+        };
+        let (next_door, in_europe) = ((-100, 170), CONTINENTS[0]);
+        assert!(recruits(1, next_door) > 0);
+        assert_eq!((recruits(15, next_door), recruits(15, in_europe)), (0, MAJORITY));
     }
 }

@@ -24,6 +24,7 @@ use super::recent::Recent;
 use super::standby::Standby;
 use crate::ClientId;
 use crate::cell::{Complaint, Consent, RECORDED_ACTIONS, RequestKey, Sequence};
+use crate::disk::Record;
 use crate::env::Env;
 use crate::message::{CellRequest, Hint, Message};
 use crate::net::Net;
@@ -39,6 +40,8 @@ const OVERDUE: Duration = Duration::from_millis(350);
 const MAX_HEDGED_BYTES: usize = 512;
 /// A coordinator that has not answered is more often slow than deaf, so this grows with each copy that it is sent.
 const SEND_AGAIN: Duration = Duration::from_secs(1);
+/// Nothing but this repeats a heavy cell's first copy if it is lost. Such a cell answers well within it, unless it is full.
+const SEND_LOST_AGAIN: Duration = Duration::from_millis(600);
 /// Whoever travels far from a crowd looks for the way first, for at most this long. A lookup is some fifteen handshakes, and when
 /// a crowd goes home its coordinator would have dozens to make each second.
 const SEEK_WAY: Duration = Duration::from_secs(1);
@@ -501,8 +504,13 @@ impl Actions {
                     && open.meant_for.is_none_or(|it| it == cell)
                 {
                     self.surroundings.approach(env, cell, to, key.id);
+                    env.disk.put_casually(Record::Bearing, wire::encode(&to));
+                    env.disk.hurry();
                 }
                 open.patience = if left && open.sent.is_some() && !crossing { open.patience * 2 } else { SEND_AGAIN };
+                if is_once && !self.pace.is_limited() {
+                    open.patience = SEND_LOST_AGAIN + env.net.slowness();
+                }
                 (open.sent, open.doubted, open.at_large) = (Some(now), crossing, open.at_large + u32::from(left));
                 // Probes for all that are merely slow would make a busy cell slower.
                 (open.is_unacknowledged, open.doubted) = (is_once, open.doubted || is_once);

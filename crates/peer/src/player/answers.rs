@@ -35,9 +35,10 @@ impl Player {
                 if self.cell() == Some(cell) && self.actions.is_bound_for(&env.net.world, cell, to) =>
             {
                 // The source hears first of a handover there.
-                if env.routes.hint(to).is_none_or(|known| known.epoch < hint.epoch)
+                if env.routes.hint(to).is_none_or(|known| known.epoch < hint.epoch || env.routes.is_crowded(now, to))
                     && env.routes.tellers.may_add(&env.net, from.id, hint.coordinator.iter())
                 {
+                    env.net.name_go_betweens(&hint);
                     super::crossing::call_ahead(env, hint.coordinator);
                 }
                 if env.routes.vouched(now, to).is_none() {

@@ -51,7 +51,7 @@ impl Player {
     }
 
     pub fn posting(&self, mail: Mail) -> Posting {
-        Posting { mail, run: self.login.nonce, stamp: Stamp::default() }
+        Posting { mail, run: self.login.nonce, stamp: Stamp::default(), login: self.login() }
     }
 
     pub fn seek_clearance(&mut self, env: &mut Env) -> Clearance {

@@ -25,13 +25,18 @@ impl Surroundings {
 
     /// The action `id`, which leads from the one cell to the other, has just been sent.
     pub fn approach(&self, env: &mut Env, from: CellId, to: CellId, id: ActionId) {
+        if env.routes.is_crowded(env.net.now, to) {
+            return;
+        }
         let told = self.0.iter().find(|(cell, _)| *cell == to).map(|&(_, coordinator)| coordinator);
         let Some(coordinator) = told.or(env.routes.coordinator(to)) else {
+            env.routes.head_for(&env.net, to);
             return env.routes.search(&mut env.net, to);
         };
         let followers = followers_at_hand(env, to, coordinator.id);
         let tell = followers.as_ref().and(env.routes.coordinator(from)).map(|it| it.id);
         let approach = Message::Request(to, CellRequest::Approach { from, id, tell });
+        env.routes.name_go_betweens(&mut env.net, to);
         call_ahead(env, Some(coordinator));
         env.net.send(&coordinator, approach.clone());
         followers.iter().flatten().for_each(|follower| env.net.send_if_easy(follower, approach.clone()));

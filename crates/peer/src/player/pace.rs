@@ -43,6 +43,10 @@ impl Pace {
         }
     }
 
+    pub fn is_limited(&self) -> bool {
+        !self.interval.is_zero()
+    }
+
     pub fn admits(&mut self, now: Time) -> bool {
         self.limit.admits(now, self.interval, BURST)
     }

@@ -5,17 +5,23 @@
 //! forward, for as long as they are believable.
 //!
 //! Where the ticks outrun the player's clock, either clock may be the wrong one. So ticks then count for nothing, and a proof lapses sooner.
+//! Ticks that come ever later can seem to keep our time though their clock is fast. The link shows either cause.
 
 use std::time::Duration;
 
 use wire::{CellId, Epoch, Tick, Time};
 
+use super::{RENEW_PROOF, UNPROVEN};
+
 /// Ticks that run this far into the future at one step come from a clock that does not keep our time.
 const LEAP: Duration = Duration::from_millis(300);
 /// The two clocks are compared over at least the first of these, and begin afresh after the second.
 const COMPARED: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(5));
-/// In percent of our clock's. The deadlines have room for the first, and beyond the second no round trip would fit in them.
+/// In percent of our clock's. The deadlines have room for the first. Beyond the second they shrink only as far as a session
+/// request still fits in them twice. It always does if ours is the slow clock, since that makes round trips short too.
 const RATE: (u32, u32) = (110, 200);
+/// A round trip up to this long is allowed for in the deadlines.
+const USUAL_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 pub(super) struct Proof {
     requested: Time,
@@ -25,6 +31,8 @@ pub(super) struct Proof {
     comparison: Option<Comparison>,
     /// Of the cell's clock, in percent of ours.
     rate: u32,
+    /// How long the last session reply took.
+    latency: Duration,
 }
 
 /// One coordinator's clock reached `tick` no earlier than ours reached `since`.
@@ -36,7 +44,7 @@ struct Comparison {
 
 impl Proof {
     pub fn new(now: Time) -> Self {
-        Self { requested: now, ticked: Some(now), comparison: None, rate: 100 }
+        Self { requested: now, ticked: Some(now), comparison: None, rate: 100, latency: Duration::MAX }
     }
 
     /// When the last commit may be so old, by the faster of the two clocks.
@@ -47,6 +55,7 @@ impl Proof {
     /// A session request made at `requested` has been answered as of `tick`.
     pub fn compare_clocks(&mut self, now: Time, requested: Time, term: (CellId, Epoch), tick: Tick) {
         self.on_term(term);
+        self.latency = now - requested;
         self.measure_rate(now, tick);
         self.comparison.take_if(|it| now - it.since >= COMPARED.1);
         self.comparison.get_or_insert(Comparison { term, tick, since: requested });
@@ -55,7 +64,8 @@ impl Proof {
     fn measure_rate(&mut self, now: Time, tick: Tick) {
         if let Some(start) = self.comparison.as_ref().filter(|it| now - it.since >= COMPARED.0) {
             let rate = between(start.tick, tick).as_micros() * 100 / (now - start.since).as_micros();
-            self.rate = if rate > RATE.0.into() { rate.min(RATE.1.into()) as u32 } else { 100 };
+            let most = (UNPROVEN - RENEW_PROOF).as_millis() * 100 / (2 * self.latency.as_millis().max(1));
+            self.rate = if rate > RATE.0.into() { rate.min(most.max(RATE.1.into())) as u32 } else { 100 };
         }
     }
 
@@ -81,16 +91,20 @@ impl Proof {
         self.ticked = self.ticked.max(Some(Time(requested.0.saturating_sub(unseen))));
     }
 
-    pub fn on_ticks(&mut self, now: Time, from: Tick, to: Tick) {
+    /// They have come by a path with this `round_trip`, from a clock that may have been seen to gain on ours.
+    pub fn on_ticks(&mut self, now: Time, from: Tick, to: Tick, round_trip: Duration, clock_gains: bool) {
         if to <= from {
             return;
         }
         self.measure_rate(now, to);
-        if self.rate > 100 {
+        if self.rate > 100 || clock_gains {
             return;
         }
         let carried = self.ticked.map(|ticked| ticked + between(from, to));
-        self.ticked = carried.map(|carried| if carried - now > LEAP { self.requested } else { carried.min(now) });
+        // A fast clock can hide a growing delay. The mean round trip lags behind such a delay, so it counts twice.
+        let on_the_way = 2 * round_trip.saturating_sub(USUAL_ROUND_TRIP);
+        let sent = Time(now.0.saturating_sub(on_the_way.as_micros() as u64));
+        self.ticked = carried.map(|carried| if carried - now > LEAP { self.requested } else { carried.min(sent) });
         // Ticks that still count bound their own time, so no session reply is needed to begin afresh.
         if let Some(since) = self.ticked.filter(|&ticked| ticked > self.requested)
             && let Some(old) = self.comparison.as_mut().filter(|it| now - it.since >= COMPARED.1)
@@ -116,7 +130,7 @@ mod tests {
     fn ticks_that_a_session_reply_has_overtaken_are_not_counted_twice() {
         let mut proof = Proof::new(at(0));
         proof.on_session_reply(at(10), Tick(130), Tick(100));
-        proof.on_ticks(at(14), Tick(100), Tick(140));
+        proof.on_ticks(at(14), Tick(100), Tick(140), Duration::ZERO, false);
         assert_eq!(proof.committed(), at(11));
     }
 
@@ -124,9 +138,9 @@ mod tests {
     fn after_a_lapse_only_the_ticks_since_a_session_reply_count() {
         let mut proof = Proof::new(at(0));
         proof.lapse();
-        proof.on_ticks(at(20), Tick(0), Tick(180));
+        proof.on_ticks(at(20), Tick(0), Tick(180), Duration::ZERO, false);
         proof.on_session_reply(at(4), Tick(180), Tick(180));
-        proof.on_ticks(at(20), Tick(180), Tick(190));
+        proof.on_ticks(at(20), Tick(180), Tick(190), Duration::ZERO, false);
         assert_eq!(proof.committed(), at(5));
     }
 
@@ -134,9 +148,9 @@ mod tests {
     fn ticks_that_leap_prove_nothing() {
         let mut proof = Proof::new(at(0));
         proof.on_session_reply(at(10), Tick(100), Tick(100));
-        proof.on_ticks(at(12), Tick(100), Tick(120));
+        proof.on_ticks(at(12), Tick(100), Tick(120), Duration::ZERO, false);
         assert_eq!(proof.committed(), at(12));
-        proof.on_ticks(at(14), Tick(120), Tick(900));
+        proof.on_ticks(at(14), Tick(120), Tick(900), Duration::ZERO, false);
         assert_eq!(proof.committed(), at(10));
     }
 }

@@ -154,6 +154,7 @@ impl Player {
         if cell != home && unanswered % REQUESTS_A_HOME == REQUESTS_A_HOME - 1 {
             self.enter(env, home);
             env.doubt(home);
+            self.other_lead = self.other_lead.or(self.bearing.filter(|&it| !self.logged_in && it != cell));
         }
         if let Some(other) = self.other_lead.take() {
             self.enter(env, other);
@@ -212,7 +213,13 @@ impl Player {
 }
 
 pub(super) fn ask_voters(env: &mut Env, cell: CellId, question: RouteTalk) {
-    for voter in env.routes.hint(cell).map(|hint| hint.voters.clone()).unwrap_or_default() {
+    let mut voters = env.routes.hint(cell).map(|hint| hint.voters.clone()).unwrap_or_default();
+    // Each is a handshake, and those who wait with us are many.
+    if env.routes.is_crowded(env.net.now, cell) {
+        env.net.rng.shuffle(&mut voters);
+        voters.truncate(1);
+    }
+    for voter in voters {
         env.net.send(&voter, Message::Route(cell, question.clone()));
     }
 }

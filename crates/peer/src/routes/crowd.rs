@@ -55,6 +55,10 @@ impl Crowd {
         self.doubts = None;
     }
 
+    pub fn is_in_play(&self, now: Time) -> bool {
+        now - self.heard < PATIENCE
+    }
+
     pub fn would_bury(&self, now: Time, cell: CellId) -> bool {
         let is_smooth = now - self.heard < HITCH && now - self.hitched >= SMOOTH_FOR;
         self.cell == cell && !is_smooth

@@ -2,7 +2,7 @@
 
 use wire::{CellId, Contact};
 
-use super::{Lookup, Route, Routes};
+use super::{Route, Routes};
 use crate::message::{Hint, Message, RouteTalk};
 use crate::net::Net;
 use crate::sizes::SHED_FLOOR;
@@ -20,13 +20,11 @@ impl Routes {
     /// other lookups wait for the same uplink.
     pub fn on_directions(&mut self, net: &mut Net, cell: CellId) {
         if let Some(Route { hint, search: Some(search), .. }) = self.routes.get_mut(&cell)
-            && let Lookup::Running(lookup) = search.lookup
             && hint.coordinator.is_some()
             && hint.voters.len() >= SHED_FLOOR
             && search.round <= 2
         {
-            search.lookup = Lookup::NotBefore(net.now);
-            net.end_lookup(lookup);
+            search.stop_lookup(net);
         }
     }
 
@@ -37,6 +35,14 @@ impl Routes {
         if let Some(hint) = self.hint(cell).filter(|_| self.vouched(net.now, cell).is_none()).cloned() {
             self.seek_second(net, cell, teller.id, &hint);
         }
+    }
+
+    /// The same for the route that an earlier run had.
+    pub fn recall(&mut self, net: &mut Net, cell: CellId, mut hint: Hint) {
+        hint.tidy();
+        self.merge(net, cell, net.me.id, hint.clone().into_hearsay());
+        self.search(net, cell);
+        self.seek_second(net, cell, net.me.id, &hint);
     }
 
     /// Asks for the cell's birth without waiting for a lookup to miss it. Its parent knows if that is needless.

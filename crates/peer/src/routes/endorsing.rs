@@ -32,7 +32,7 @@ pub(super) struct Endorsements {
 
 /// At a follower that is hearing the witnesses of `source`.
 pub(super) struct Owed {
-    source: CellId,
+    pub source: CellId,
     cell: CellId,
     to: Contact,
     until: Time,
@@ -40,6 +40,20 @@ pub(super) struct Owed {
 
 fn is_fellow(net: &Net, config: &Configuration, peer: PeerId) -> bool {
     peer != net.me.id && config.on_peer(peer).is_some_and(|it| it.voter)
+}
+
+/// A crowd's first voters may have thin lines, which hearing witnesses would fill.
+fn draw_by_room<'a>(net: &mut Net, followers: &'a [Contact]) -> Option<&'a Contact> {
+    let room = |vitals: link::Vitals| if vitals.is_strained() { 1 } else { u64::from(vitals.spare_kbit).max(2) };
+    let rooms = Vec::from_iter(followers.iter().map(|it| room(net.vitals(it.id))));
+    let mut lot = net.rng.choice(0..rooms.iter().sum::<u64>() as usize)? as u64;
+    for (follower, room) in followers.iter().zip(rooms) {
+        if lot < room {
+            return Some(follower);
+        }
+        lot -= room;
+    }
+    None
 }
 
 /// Whether the word of these peers and our own is enough in each of these configurations.
@@ -76,7 +90,7 @@ impl Routes {
             && !kept.any(|it| is_fellow(net, config, it.by) && it.signers.are_current(&route.hint))
     }
 
-    /// Asks one follower that has not just been asked: the nearest `in_haste`, and otherwise any. If an arrival
+    /// Asks one follower that has not just been asked: the nearest `in_haste`, and otherwise any that has room. If an arrival
     /// waits and the nearest stay silent, it asks all the others.
     pub fn seek_endorsement(
         &mut self,
@@ -105,7 +119,7 @@ impl Routes {
         let chosen = match in_haste {
             true if is_overdue && !signers.is_empty() => Vec::from_iter(&free),
             true => Vec::from_iter(nearest),
-            false => Vec::from_iter(net.rng.choice(&free)),
+            false => Vec::from_iter(draw_by_room(net, &free)),
         };
         for follower in chosen {
             asked.push((cell, follower.id, net.now));

@@ -18,6 +18,7 @@ mod evictions;
 mod parents;
 mod search;
 mod signers;
+mod signposts;
 mod tellers;
 mod trust;
 mod witnesses;
@@ -35,6 +36,8 @@ pub(crate) use self::endorsing::vouch_with_us;
 use self::endorsing::{Endorsements, Owed};
 use self::eras::Eras;
 use self::evictions::Evictions;
+use self::signposts::Demand;
+pub(crate) use self::signposts::directions;
 use self::tellers::Tellers;
 use self::witnesses::Witnesses;
 pub(crate) use self::witnesses::{is_near, may_second};
@@ -63,6 +66,7 @@ pub(crate) struct Routes {
     searching: Vec<CellId>,
     claims: Claims,
     owed: Vec<Owed>,
+    demand: Demand,
     pub(super) tellers: Tellers,
     pub eras: Eras,
     wake: Option<Time>,
@@ -91,6 +95,13 @@ struct Route {
     has_withheld: bool,
     used: Time,
     trusted_until: Time,
+    /// When its coordinator last said that it is that, or was first heard of.
+    confirmed: Time,
+    /// Its next lookup, or the one under way, ends at a signpost.
+    takes_directions: bool,
+    crowded_until: Time,
+    /// Until then a signpost's word is tried, and nobody is asked.
+    quiet_until: Time,
     /// When a lookup last ended without a trace of the cell.
     missed: Option<Time>,
     /// Its birth has been asked for ahead of need.
@@ -160,9 +171,11 @@ impl Routes {
 
     /// How much longer to wait for the coordinator of our crowd, which says that it is short of processor time. Repeats would take the rest.
     pub fn lateness(&self, net: &Net, cell: CellId) -> Duration {
-        let coordinator = self.crowd.as_ref().filter(|it| it.cell == cell).and_then(|_| self.coordinator(cell));
-        let running = coordinator.filter(|it| net.standing(it.id) != Standing::Down);
-        running.map_or(Duration::ZERO, |it| net.links.lateness(net.now, it.id))
+        match self.coordinator(cell).filter(|it| net.standing(it.id) != Standing::Down) {
+            Some(it) if self.crowd.as_ref().is_some_and(|it| it.cell == cell) => net.links.lateness(net.now, it.id),
+            Some(it) => net.starvation_with(it.id),
+            None => Duration::ZERO,
+        }
     }
 
     /// Whether any route has this peer for a host. Of one that has been expelled, hearsay is not enough.
@@ -172,6 +185,7 @@ impl Routes {
 
     pub fn request(&mut self, net: &mut Net, cell: CellId, request: CellRequest) -> bool {
         self.renew(net, cell);
+        self.name_go_betweens(net, cell);
         let coordinator = self.coordinator(cell);
         match coordinator.filter(|coordinator| net.standing(coordinator.id) != Standing::Down) {
             // A permit is half of a key to the world, and a letter is for its players. No route is good enough for them.
@@ -200,6 +214,13 @@ impl Routes {
         self.renew(net, cell);
         net.send_once(&coordinator, Message::Request(cell, request));
         true
+    }
+
+    /// The cell's coordinator is about to be spoken to, and may be out of direct reach.
+    pub fn name_go_betweens(&self, net: &mut Net, cell: CellId) {
+        if let Some(hint) = self.hint(cell) {
+            net.name_go_betweens(hint);
+        }
     }
 
     /// What was kept back from this peer can go now.
@@ -245,6 +266,9 @@ impl Routes {
 
     /// The same from one whom a lookup has asked, and so whom the routing tables name.
     pub fn on_found(&mut self, net: &mut Net, cell: CellId, teller: Contact, hint: Hint) {
+        if hint.config == Index(0) {
+            return self.on_signpost(net, cell, teller, hint);
+        }
         self.weigh(net, cell, teller, hint, !net.lineages.is_expelled(teller.id));
     }
 
@@ -278,6 +302,9 @@ impl Routes {
             (known.epoch, known.coordinator, route.teller) = (hint.epoch, hint.coordinator, Some(teller));
         }
 
+        if firsthand && known.epoch == hint.epoch {
+            route.confirmed = net.now;
+        }
         let confirmed = vouched && firsthand && known.epoch == hint.epoch;
         if confirmed {
             (route.stall, route.unled_until) = (None, Time(0));

@@ -35,6 +35,7 @@ impl Routes {
         let met = !closest.is_empty();
         self.weigh_lone_witnesses(net, cell, met);
         let Some(route) = self.routes.get_mut(&cell) else { return };
+        route.takes_directions = false;
         let Some(search) = &mut route.search else { return };
         (search.lookup, search.leads) = (Lookup::NotBefore(net.now + LOOK_AGAIN), closest);
         if met {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use wire::{CellId, Index, Time};
 
+use super::signposts::CROWDED_ROUND;
 use super::{INTEREST, Lookup, MAX_ROUTES, Route, Routes, Search};
 use crate::message::{Message, RouteTalk};
 use crate::net::{Net, Quest};
@@ -13,6 +14,16 @@ pub(super) const ROUND: Duration = Duration::from_millis(300);
 /// Rounds slow down to this for a cell that stays silent.
 const SLOWEST_ROUND: Duration = Duration::from_secs(2);
 pub(super) const ASKED_A_ROUND: usize = 3;
+
+impl Search {
+    /// The next round that needs a lookup begins another.
+    pub(super) fn stop_lookup(&mut self, net: &mut Net) {
+        if let Lookup::Running(lookup) = self.lookup {
+            self.lookup = Lookup::NotBefore(net.now);
+            net.end_lookup(lookup);
+        }
+    }
+}
 
 impl Routes {
     pub fn on_lookup_refused(&mut self, now: Time, cell: CellId) {
@@ -76,15 +87,17 @@ impl Routes {
     }
 
     pub(super) fn end_search(&mut self, net: &mut Net, cell: CellId) {
-        let Some(search) = self.routes.get_mut(&cell).and_then(|route| route.search.take()) else { return };
-        if let Lookup::Running(lookup) = search.lookup {
-            net.end_lookup(lookup);
-        }
+        let Some(route) = self.routes.get_mut(&cell) else { return };
+        let Some(mut search) = route.search.take() else { return };
+        route.takes_directions = false;
+        search.stop_lookup(net);
         self.searching.retain(|&searched| searched != cell);
     }
 
     fn run_round(&mut self, net: &mut Net, cell: CellId) {
-        let Some(Route { hint, vouched_until, is_witnessed, teller, search: Some(search), .. }) =
+        let (spares_hosts, spares_coordinator) =
+            (self.spares_hosts(net.now, cell), self.spares_coordinator(net.now, cell));
+        let Some(Route { hint, vouched_until, is_witnessed, teller, takes_directions, search: Some(search), .. }) =
             self.routes.get_mut(&cell)
         else {
             return;
@@ -102,15 +115,20 @@ impl Routes {
         };
         let is_overdue = search.needed && net.now - search.asked > SLOWEST_ROUND;
         let is_held = is_unsent && !(is_overdue && needs_no_dial());
-        if net.now >= search.next && search.round > 0 && (net.is_backed_up() || is_held) {
+        if net.now >= search.next && (spares_hosts || search.round > 0 && (net.is_backed_up() || is_held)) {
             search.next = net.now + ROUND;
         }
         let due = net.now >= search.next;
         if due {
+            net.name_go_betweens(hint);
             // Idle curiosity begins with the coordinator alone.
             let doubt = search.needed || search.round > 0;
             let hearsay = net.now >= *vouched_until;
-            let members = if doubt || hint.coordinator.is_none() { ASKED_A_ROUND.min(hint.voters.len()) } else { 0 };
+            let members = if doubt || spares_coordinator || hint.coordinator.is_none() {
+                ASKED_A_ROUND.min(hint.voters.len())
+            } else {
+                0
+            };
             let others = hint.voters.iter().cycle().skip(search.round as usize * members).take(members);
             let config = if hearsay || hint.voters.len() < ASKED_A_ROUND || doubt && search.round % 4 == 3 {
                 Index(0)
@@ -120,8 +138,8 @@ impl Routes {
             // Our own replica may have come to life since, or been handed the cell, and no other host may be there to say so.
             let own = (search.round == 0 || net.is_small_world() || hint.voters.is_empty()).then_some(net.me);
             let payer = teller.filter(|_| (hearsay || *is_witnessed) && self.claims.are_about(cell));
-            for asked in
-                hint.coordinator.iter().chain(others.filter(|&&voter| Some(voter) != hint.coordinator)).chain(&own)
+            let coordinator = hint.coordinator.filter(|_| !spares_coordinator);
+            for asked in coordinator.iter().chain(others.filter(|&&voter| Some(voter) != hint.coordinator)).chain(&own)
             {
                 let config = if *is_witnessed && asked.id == net.me.id { Index(0) } else { config };
                 if payer.is_none_or(|payer| self.tellers.may_ask(net, payer, asked.id)) {
@@ -132,9 +150,11 @@ impl Routes {
             let lost = hint.voters.is_empty() && (hint.coordinator.is_none() || search.round > 0);
             let hopeless = !is_unsent && (search.round >= search.answered + 3 || search.round % 8 == 7);
             if (lost || hopeless) && matches!(search.lookup, Lookup::NotBefore(time) if net.now >= time) {
-                search.lookup = Lookup::Running(net.look_up(Quest::Route(cell)));
+                let quest = if *takes_directions { Quest::Way(cell) } else { Quest::Route(cell) };
+                search.lookup = Lookup::Running(net.look_up(quest));
             }
-            search.next = net.now + (ROUND + ROUND * search.round / 4).min(SLOWEST_ROUND);
+            let least = if spares_coordinator { CROWDED_ROUND } else { ROUND };
+            search.next = net.now + (ROUND + ROUND * search.round / 4).clamp(least, SLOWEST_ROUND);
             (search.asked, search.round) = (net.now, search.round + 1);
         }
         self.wake = Some(self.wake.map_or(search.next, |wake| wake.min(search.next)));

@@ -77,6 +77,7 @@ impl Routes {
         }
         tracing::debug!(%cell, "its signers are not known");
         (route.seek_signers_at, route.vouched_until) = (net.now + SEEK_AGAIN, net.now);
+        route.quiet_until = net.now;
         let hint = route.hint.clone();
         held.into_iter().for_each(|(from, message)| _ = self.claims.hold(net.now, cell, from, Some(message)));
         self.open_search(net, cell, false, 0);

@@ -54,7 +54,14 @@ impl Routes {
         if self.is_voter(net, cell, from.id) || is_invitation(&message) && may_invite() {
             return Some(message);
         }
+        // It only puts off what we have offered to this very peer.
+        let is_put_off =
+            matches!(message, Message::Request(_, CellRequest::FromCell { body: CellMessage::Later { .. }, .. }));
+        if is_put_off && self.coordinator(cell).is_some_and(|it| it.id == from.id) {
+            return Some(message);
+        }
         tracing::debug!(%cell, from = ?from.id, "a claim needs proof");
+        self.resume_search(net.now, cell);
         let is_heeded = self.heeds(net, cell, from.id);
         if !is_heeded && !self.tellers.may_look_into_a_claim(net.now) {
             net.ask_lineage(&from);
@@ -143,6 +150,10 @@ impl Routes {
     pub(super) fn weigh(&mut self, net: &mut Net, cell: CellId, teller: Contact, mut hint: Hint, is_heeded: bool) {
         hint.tidy();
         let own = teller.id == net.me.id;
+        let spares_hosts = !own && self.spares_hosts(net.now, cell);
+        if spares_hosts {
+            hint = hint.into_hearsay();
+        }
         let known = self.routes.get(&cell).map(|route| &route.hint);
         if !own && self.eras.rules_out(cell, &hint) {
             return;
@@ -198,7 +209,9 @@ impl Routes {
         if !is_heeded {
             return;
         }
-        self.seek_second(net, cell, teller.id, &hint);
+        if !spares_hosts {
+            self.seek_second(net, cell, teller.id, &hint);
+        }
         if hearsay {
             self.merge(net, cell, teller.id, hint);
         }
@@ -264,6 +277,7 @@ impl Routes {
     pub(super) fn seek_second(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: &Hint) {
         // Those of a route that is only hearsay are strangers, and take as long to answer as they do in a lookup.
         let patience = if self.vouched(net.now, cell).is_some() { ROUND } else { ROUND.max(net.overlay.patience()) };
+        let coordinator = hint.coordinator.filter(|_| !self.spares_coordinator(net.now, cell));
         let search = self.route(net, cell).search.as_mut();
         let Some(search) = search.filter(|search| search.seconded < search.round && !hint.voters.is_empty()) else {
             return;
@@ -276,7 +290,7 @@ impl Routes {
             voters.filter(|&&voter| Some(voter) != hint.coordinator && witnesses::is_near(net, cell, voter.id)),
         );
         others.sort_by_key(|voter| net.round_trips_to(voter));
-        let asked = hint.coordinator.iter().chain(others).filter(|it| it.id != teller && it.id != net.me.id);
+        let asked = coordinator.iter().chain(others).filter(|it| it.id != teller && it.id != net.me.id);
         for asked in asked.take(SECONDS_ASKED).collect::<Vec<_>>() {
             if !self.claims.are_about(cell) || self.tellers.may_ask(net, teller, asked.id) {
                 net.send(asked, Message::Route(cell, RouteTalk::Where { doubt: false, config: Index(0) }));

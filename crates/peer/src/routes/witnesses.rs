@@ -3,7 +3,7 @@
 //! Anybody can say "I host this cell, and these are its voters". Such *testimony* is believed when a second witness
 //! names the first. They must be at two addresses, and lie near the cell's key, where its hosts are, and the second
 //! must have shown that it is admitted. If either is honest, the first is a voter or has lately been one. `journal/strangers.md` has the alternatives, and
-//! `docs/DEFENCES.md` the limits.
+//! `docs/SECURITY.md` the limits.
 
 use std::time::Duration;
 

@@ -79,8 +79,8 @@ struct Round {
     began: Time,
     ends: Time,
     told: Set<PeerId>,
-    /// Even one who has heard may be the way to another.
-    called: Set<SocketAddr>,
+    /// The rendezvous peers of those who are called. They get no silence, though they have heard.
+    ways: Set<PeerId>,
 }
 
 impl Announcer {
@@ -149,15 +149,19 @@ impl Audience {
         self.round.get_or_insert_with(|| {
             let mut links = Links::new(&net.identity, &self.announcement.ancestor, self.rules, net.rng.fork(), net.now);
             links.set_max_kbit(net.now, Some(MAX_KBIT));
-            Round { links, began: net.now, ends: net.now + ROUND, told: Set::default(), called: Set::default() }
+            Round { links, began: net.now, ends: net.now + ROUND, told: Set::default(), ways: Set::default() }
         })
     }
 
     fn receive(&mut self, net: &mut Net, from: SocketAddr, datagram: &[u8]) {
-        let has_heard = self.have_heard.values().any(|&(addr, when)| addr == from && net.now - when < SILENCE);
-        if !has_heard || self.round.as_ref().is_some_and(|round| round.called.contains(&from)) {
+        if !self.gets_silence(net.now, from) {
             self.round(net).links.receive(net.now, from, datagram);
         }
+    }
+
+    fn gets_silence(&self, now: Time, at: SocketAddr) -> bool {
+        let is_a_way = |peer| self.round.as_ref().is_some_and(|round| round.ways.contains(peer));
+        self.have_heard.iter().any(|(peer, &(addr, when))| addr == at && now - when < SILENCE && !is_a_way(peer))
     }
 
     /// Anybody on the way can repeat one, so it only ends a silence, and the call goes where that peer was.
@@ -194,6 +198,7 @@ impl Audience {
     fn tell(&mut self, net: &mut Net, to: &Contact) {
         let round = self.round(net);
         if round.told.len() < MAX_PEERS && round.told.insert(to.id) {
+            round.ways.extend(to.via.map(|via| via.id));
             let mut notice = self.announcement.notice.clone();
             notice.contacts.insert(0, net.me);
             let (head, round) = (encode(&Message::Successor(SuccessorTalk::Notice(Box::new(notice)))), self.round(net));
@@ -225,11 +230,12 @@ impl Audience {
                 self.on_message(net, from, &head);
             }
         }
-        let Some(round) = &mut self.round else { return };
-        for (to, datagram) in round.links.flush(now) {
-            round.called.extend(Some(to).filter(|_| round.called.len() < MAX_PEERS));
-            net.effects.push(Effect::Transmit { to, datagram });
+        for (to, datagram) in Vec::from_iter(self.round.iter_mut().flat_map(|round| round.links.flush(now))) {
+            if !self.gets_silence(now, to) {
+                net.effects.push(Effect::Transmit { to, datagram });
+            }
         }
+        let Some(round) = &mut self.round else { return };
         if now >= round.ends && round.links.backlog(Class::Lookup) + round.links.backlog(Class::View) > 0 {
             round.ends = now + ROUND;
         }

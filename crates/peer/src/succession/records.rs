@@ -29,6 +29,7 @@ impl Sharing {
                 | Record::Verdict
                 | Record::FormerCells
                 | Record::Whereabouts
+                | Record::Bearing
                 | Record::LastSeen
                 | Record::Shown
                 | Record::SeenPosition
@@ -36,11 +37,12 @@ impl Sharing {
                 | Record::Permits
                 | Record::LeftBehind
                 | Record::Handovers
-                | Record::Doors
                 | Record::Habit
                 | Record::Dormant
                 | Record::Hidden,
             ) => Self::Dropped,
+            // A peer without UDP has no other way to the successor.
+            Some(Record::Doors) => Self::Private,
             Some(
                 Record::Lineage
                 | Record::Contacts

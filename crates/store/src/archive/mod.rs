@@ -5,6 +5,8 @@
 //! chunks/3f/3f07...            one file for each chunk
 //! 2027-01-10T05-00-00Z.cut     the images of one cut, and then its manifest. It gets its name last.
 //! 2027-01-11T05-00-00Z.partial the same, of a backup that lacks something
+//! 2027-01-10T05-00-00Z.cut.kept says that a successor rests on that one, so it is not deleted
+//! successor/                   an archive of its own, once the world has been succeeded
 //! ```
 //!
 //! A chunk counts only if it reads back with its hash. So a backup that was killed, or ran out of room, leaves nothing to clear
@@ -26,6 +28,8 @@ use crate::error::{At, Error};
 use crate::{CHUNKS_DIR, Chunks, files};
 
 const LABEL_FILE: &str = "driftmoor-backups";
+const SUCCESSOR_DIR: &str = "successor";
+const KEPT: &str = "kept";
 const WHOLE: &str = "cut";
 const PARTIAL: &str = "partial";
 
@@ -63,6 +67,29 @@ impl Archive {
     pub fn is_at(path: &Path) -> bool {
         let is_dated = path.extension().is_some_and(|it| it == WHOLE || it == PARTIAL);
         path.join(LABEL_FILE).is_file() || is_dated && path.with_file_name(LABEL_FILE).is_file()
+    }
+
+    /// The archive in `dir`, and then that of each successor.
+    fn generations(dir: &Path) -> impl Iterator<Item = PathBuf> {
+        let all = std::iter::successors(Some(dir.to_owned()), |it| Some(it.join(SUCCESSOR_DIR)));
+        all.take_while(|it| it.join(LABEL_FILE).is_file())
+    }
+
+    /// Where the backups of `world` go, given `dir`. A successor's go below its ancestor's, on which it may still rest.
+    pub fn place_of(dir: &Path, world: &World) -> PathBuf {
+        let all = Vec::from_iter(Self::generations(dir));
+        let place = |id: Hash| {
+            let id = id.to_string();
+            all.iter().find(|it| fs::read_to_string(it.join(LABEL_FILE)).is_ok_and(|label| label.trim_end() == id))
+        };
+        let below = || world.ancestor.and_then(|it| place(it.id)).and(all.last()).map(|it| it.join(SUCCESSOR_DIR));
+        place(world.id()).cloned().or_else(below).unwrap_or_else(|| dir.to_owned())
+    }
+
+    /// That of the latest world of which `dir` has a whole backup, or else `dir`.
+    pub fn latest_in(dir: &Path) -> PathBuf {
+        let has_one = |it: &PathBuf| Self::list(it).iter().any(|backup| Self::is_whole(backup));
+        Self::generations(dir).filter(has_one).last().unwrap_or_else(|| dir.to_owned())
     }
 
     /// It makes one of an empty folder, or where there is nothing yet.
@@ -104,11 +131,28 @@ impl Archive {
         backup.extension().is_some_and(|it| it == WHOLE)
     }
 
-    /// The backup that `path` means: itself, or an archive's latest that is whole, or else its latest.
+    /// Keeps a backup and its chunks from being pruned, until somebody deletes the file whose path this returns.
+    pub fn pin(backup: &Path) -> Result<PathBuf, Error> {
+        let marker = backup.with_added_extension(KEPT);
+        let words = "A successor world's cells are born from this backup. Delete this file once `status` there no longer names it.\n";
+        files::replace(&marker, words.as_bytes()).at(&marker)?;
+        marker.parent().map_or(Ok(()), os::sync_dir).at(&marker)?;
+        Ok(marker)
+    }
+
+    pub fn is_pinned(backup: &Path) -> bool {
+        backup.with_added_extension(KEPT).exists()
+    }
+
+    /// The backup that `path` means: itself, or the latest whole one of an archive's latest world, or else its latest.
     pub fn choose(path: &Path) -> Result<PathBuf, Error> {
         if !path.is_dir() {
             return Ok(path.to_owned());
         }
+        Self::choose_in(&Self::latest_in(path))
+    }
+
+    fn choose_in(path: &Path) -> Result<PathBuf, Error> {
         let all = Self::list(path);
         all.iter()
             .find(|it| Self::is_whole(it))
@@ -120,7 +164,7 @@ impl Archive {
     /// The one that the next backup follows. Those that are damaged are set aside, and returned under their new names.
     pub fn predecessor(&self, game: &dyn Game) -> Result<(Option<Dated>, Vec<PathBuf>), Error> {
         let mut damaged = Vec::new();
-        while let Ok(path) = Self::choose(&self.dir) {
+        while let Ok(path) = Self::choose_in(&self.dir) {
             match Dated::open(&path, game) {
                 Err(Error::DamagedSource(_)) => {
                     os::rename(&path, damaged.push_mut(path.with_added_extension(files::DAMAGED))).at(&path)?
@@ -132,10 +176,12 @@ impl Archive {
     }
 
     /// Deletes all but so many whole backups, of which the one just `saved` is one if it is whole. Then deletes the chunks
-    /// that none of the rest names.
+    /// that none of the rest names. Those that are [pinned](Self::pin) stay besides.
     pub fn prune(&self, game: &dyn Game, saved: &Path, keep: usize) -> Result<(), Error> {
         let (mut kept, mut room) = (vec![saved.to_owned()], keep.saturating_sub(usize::from(Self::is_whole(saved))));
-        for path in Self::list(&self.dir).into_iter().filter(|it| it != saved) {
+        let (pinned, others): (Vec<_>, Vec<_>) =
+            Self::list(&self.dir).into_iter().filter(|it| it != saved).partition(|it| Self::is_pinned(it));
+        for path in others {
             // Of partial backups, each may be the last to have some cell. Only a whole one makes them needless.
             let stays = if Self::is_whole(&path) { room > 0 } else { !Self::is_whole(saved) && kept.len() <= keep };
             room -= usize::from(stays && Self::is_whole(&path));
@@ -143,7 +189,7 @@ impl Archive {
         }
         os::sync_dir(&self.dir).at(&self.dir)?;
         let mut named = Vec::new();
-        for path in kept {
+        for path in kept.into_iter().chain(pinned) {
             Dated::open(&path, game)?.for_each_chunk(|_, chunk| named.push(chunk.hash.short()))?;
             named.sort_unstable();
             named.dedup();

@@ -828,7 +828,11 @@ export type Reply = { "type": "hello", api: number, player: PeerId, world: World
 /**
  * The view is current only once the events up to this one have been applied.
  */
-through: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick, events: Array<Committed>, } | { "type": "stale", cell: CellId, why: Staleness | null, } | { "type": "waiting", why: Wait, } | { "type": "outcome", id: ActionId, outcome: Outcome, } | { "type": "look", tag: number, scene: Scene, } | { "type": "audit", tag: number, audit: Audit, } | { "type": "read", tag: number, data: Data, } | { "type": "peek", tag: number, scene: Scene, } | { "type": "posted", tag: number, breach: Breach | null, } | { "type": "status", tag: number, status: Status, } | { "type": "invite", tag: number, invite: string, } | { "type": "invitations", tag: number, invites: Array<Invitation>,
+through: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick, events: Array<Committed>, } | { "type": "stale", cell: CellId, why: Staleness | null, } | { "type": "waiting", why: Wait, } | { "type": "outcome", id: ActionId, outcome: Outcome, } | { "type": "look", tag: number, scene: Scene, } | { "type": "audit", tag: number, audit: Audit, } | { "type": "read", tag: number, data: Data, } | { "type": "peek", tag: number, scene: Scene, } | { "type": "posted", tag: number, breach: Breach | null, } | { "type": "status", tag: number, status: Status, } | { "type": "invite", tag: number, invite: string,
+/**
+ * For a browser, if the world has a door.
+ */
+link: string | null, } | { "type": "invitations", tag: number, invites: Array<Invitation>,
 /**
  * False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
  */
@@ -996,7 +1000,7 @@ dht_answers: boolean | null,
 /**
  * It answered, but stored no record of where this peer is.
  */
-dht_refuses: boolean,
+dht_refuses: boolean, symmetric_routers: SymmetricRouters,
 /**
  * Where the player is, once known.
  */
@@ -1082,7 +1086,7 @@ homestead: CellId | null,
  */
 knows_homestead: boolean,
 /**
- * In a successor that this peer has founded: the cells that only it and its backup have yet.
+ * In a successor that this peer has founded: the cells of its backup that have yet to have a whole group.
  */
 on_backup: number,
 /**
@@ -1151,6 +1155,15 @@ reports: number | null, };
 export type Surface = string;
 
 export type SurfaceInfo = { id: string, name: string, };
+
+/**
+ * The routers that change ports, as far as the DHT shows. Two peers behind such cannot meet without a third.
+ */
+export type SymmetricRouters = { own: boolean,
+/**
+ * The address of one whose peer has looked for this world.
+ */
+friends: string | null, };
 
 /**
  * A custodian is collecting promises from a frozen cell's voters, in order to give the cell a new group.

@@ -1,4 +1,4 @@
-/** Muting and reporting for everybody, and the tools of the founder and its moderators. See docs/MODERATION.md. */
+/** Muting and reporting for everybody, and the tools of the founder and its moderators. See docs/RUNNING-A-WORLD.md. */
 
 import { useEffect, useState } from "preact/hooks";
 import { sentence } from "../../game/names";

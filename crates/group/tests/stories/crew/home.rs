@@ -35,6 +35,8 @@ pub struct Home {
     pub disk: Disk,
     /// Whether it has finished a write since its machine booted. Only that proves a disk current.
     pub marked: bool,
+    /// Whether the story says what its polls find, and when. Otherwise they end at once, and find nothing.
+    pub polls_by_hand: bool,
     /// Writes that are not durable yet: when each will be, its number and its edits.
     pub writing: VecDeque<(Time, u64, Vec<Output>)>,
     pub writes: u64,

@@ -195,7 +195,10 @@ impl Crew {
         let now = self.now;
         for round in 0.. {
             assert!(round < 1000, "{name} never comes to rest");
-            let Some(Home { group: Some(group), writes, peers, state, .. }) = self.homes.get_mut(&name) else { return };
+            let Some(Home { group: Some(group), writes, peers, state, polls_by_hand, .. }) = self.homes.get_mut(&name)
+            else {
+                return;
+            };
             if !group.has_news() {
                 group.review(now, peers);
                 if let Some(index) = group.checkpoint_due() {
@@ -206,7 +209,7 @@ impl Crew {
                         .for_each(|it| group.save_checkpoint(index, state.clone(), Default::default(), it, 0));
                 }
                 // Nobody outside the group is there to be asked.
-                if group.needs_poll() {
+                if group.needs_poll() && !*polls_by_hand {
                     group.on_polled(now);
                 }
                 if !group.has_news() {

@@ -1,4 +1,4 @@
-//! Every field of `report.json`. `docs/CHECKER.md` says how they are taken.
+//! Every field of `report.json`. `docs/SCENARIOS.md` says how they are taken.
 
 use serde_json::{Value, json};
 

@@ -2,7 +2,7 @@
 //!
 //! Each machine judges its own players in full, as far as their accounts go, and hands in a [`Part`]: its tally, its
 //! share of the audits in brief, and a [`Sample`] of what can only be judged with the others. [`merge`] does that.
-//! `docs/CHECKER.md` lists what is then exact and what is sampled. A run on one machine is one part with no sample.
+//! The lab's `README.md` lists what is then exact and what is sampled. A run on one machine is one part with no sample.
 
 mod sample;
 

@@ -27,6 +27,8 @@ use crate::{ask, seed};
 const FRESH_ENOUGH: Duration = Duration::from_millis(100);
 /// How many peers a newcomer asks for an invite.
 const INVITERS: usize = 3;
+/// As many as a peer names in its own invites.
+const WRITTEN_DOORS: usize = 3;
 
 pub struct Conductor<'a> {
     venue: &'a Arc<Venue>,
@@ -67,6 +69,15 @@ impl<'a> Conductor<'a> {
             deaths: Vec::new(),
             written_invites: 0,
         }
+    }
+
+    /// Opens the pages of the starting world's visitors.
+    pub fn seat_first_visitors(&self) -> Result<()> {
+        let (population, plan) = (&self.venue.population, self.venue.network.plan());
+        for visitor in population.seeded().filter(|peer| plan.is_here(*peer) && population.is_visitor(*peer)) {
+            self.seat(visitor)?.start(self.venue, None)?;
+        }
+        Ok(())
     }
 
     pub fn next_at(&self) -> Time {
@@ -159,7 +170,10 @@ impl<'a> Conductor<'a> {
             }
             Order::BackUp(peer) => self.back_up(peer)?,
             Order::Pause(peer) => self.silence(peer, Life::Paused),
-            Order::Resume(peer) => self.at(peer, |seat| seat.strike(Life::Resumed)),
+            Order::Resume(peer) => {
+                self.at(peer, |seat| seat.strike(Life::Resumed));
+                self.tell_visitors_of(peer, true);
+            }
             Order::Condition { peer, conditions } => {
                 self.at(peer, |seat| seat.set_conditions(&venue.network, conditions));
             }
@@ -213,11 +227,12 @@ impl<'a> Conductor<'a> {
         };
         let seat = match self.venue.seat(peer) {
             Some(seat) => seat,
+            None if population.is_visitor(peer) => self.seat(peer)?,
             None => self
                 .furnish(peer, arrival, invite.clone())
                 .with_context(|| format!("cannot make a folder for {peer}"))?,
         };
-        if arrival != Arrival::Restarted && population.scenario().needs_old_disks() {
+        if arrival != Arrival::Restarted && population.scenario().needs_old_disks() && !population.is_visitor(peer) {
             seat.places.back_up().with_context(|| format!("cannot keep a copy of {peer}'s folder"))?;
         }
         seat.start(self.venue, invite.as_ref())
@@ -242,7 +257,7 @@ impl<'a> Conductor<'a> {
 
     fn seat(&self, peer: PeerNo) -> Result<Arc<Seat>> {
         let conditions = Conditions::sound(&self.venue.population.traits(peer));
-        let seat = Seat::new(self.venue, peer, Computer::new(Places::of(self.scratch, peer), &conditions)?);
+        let seat = Seat::new(self.venue, peer, Computer::new(Places::of(self.scratch, peer), &conditions)?)?;
         self.venue.seats.write().insert(peer, seat.clone());
         Ok(seat)
     }
@@ -251,8 +266,7 @@ impl<'a> Conductor<'a> {
     fn invite(&mut self, newcomer: PeerNo, chosen: PeerNo) -> Invite {
         let population = &self.venue.population;
         let luck = dice::hash(population.scenario().seed, "inviter", &[newcomer.0.into()]);
-        let mut seats = self.venue.all_seats();
-        seats.retain(|seat| seat.is_running());
+        let mut seats = self.venue.running_peers();
         seats.sort_by_cached_key(|seat| {
             (seat.desk.cell().is_none(), seat.no != chosen, dice::mix(luck, seat.no.0.into()))
         });
@@ -266,7 +280,11 @@ impl<'a> Conductor<'a> {
             let (maker, serial) = (if is_seeded { chosen } else { FOUNDER }, dice::mix(luck, self.written_invites));
             let contacts = vec![Contact::new(id, addr)];
             let cell = if has_all_cells { population.haunt(chosen) } else { CellId(0) };
-            population.written_invite((maker, &population.lineage(maker)), serial, cell, contacts)
+            let contact =
+                |door| Contact::new(population.identity(door).id(), self.venue.network.plan().advertised(door).into());
+            let doors = population.doors_near(chosen).into_iter().take(WRITTEN_DOORS);
+            let doors = doors.map(|door| population.door(contact(door), door)).collect();
+            Invite { doors, ..population.written_invite((maker, &population.lineage(maker)), serial, cell, contacts) }
         })
     }
 
@@ -290,6 +308,16 @@ impl<'a> Conductor<'a> {
         seat.crash(fate, &mut dice::rng(self.venue.population.scenario().seed, "harm", &[peer.0.into(), second]))
     }
 
+    /// Their recorders, that is. The pages find out for themselves.
+    fn tell_visitors_of(&self, door: PeerNo, is_there: bool) {
+        if self.venue.population.is_door(door) {
+            let url = Some(self.venue.population.door_url(door));
+            for seat in self.venue.all_seats().iter().filter(|seat| seat.door() == url) {
+                seat.desk.record(|recorder, now| recorder.has_a_door(now, is_there));
+            }
+        }
+    }
+
     /// Stops or pauses a peer. If it was running, another player of each cell that it coordinated begins to probe.
     fn silence(&self, peer: PeerNo, life: Life) {
         let (Self { judge, numbers, venue, .. }, id) = (self, self.venue.population.identity(peer).id());
@@ -298,6 +326,7 @@ impl<'a> Conductor<'a> {
         if !was_running {
             return;
         }
+        self.tell_visitors_of(peer, false);
         if venue.network.plan().machines() > 1 {
             return venue.all_seats().iter().for_each(|seat| seat.desk.suspect(id));
         }

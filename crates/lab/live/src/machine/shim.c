@@ -11,7 +11,9 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/filter.h>
 #include <linux/futex.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <pthread.h>
 #include <signal.h>
@@ -24,6 +26,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
@@ -96,6 +99,32 @@ __attribute__((constructor)) static void begin(void) {
     // The first peers share one input, which the lab closes when all of them are ready to begin.
     char nothing;
     while (read(STDIN_FILENO, &nothing, 1) < 0 && errno == EINTR) {}
+}
+
+// The network
+
+// As in `net/plan.rs`.
+#define PRIVATE 0x7f040000
+#define PRIVATE_MASK 0xfffc0000
+
+// A door and its visitors know each other by their private addresses, and may pass those on. All of loopback is one network, so
+// others could then talk to them past the emulated lines.
+int bind(int fd, const struct sockaddr *address, socklen_t len) {
+    int type = 0;
+    getsockopt(fd, SOL_SOCKET, SO_TYPE, &type, &(socklen_t){sizeof type});
+    uint32_t own = address->sa_family == AF_INET ? ntohl(((const struct sockaddr_in *)address)->sin_addr.s_addr) : 0;
+    struct sock_filter not_from_other_homes[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, SKF_NET_OFF + 12),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, own, 3, 0),
+        BPF_STMT(BPF_ALU | BPF_AND | BPF_K, PRIVATE_MASK),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PRIVATE, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, 0),
+        BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+    };
+    struct sock_fprog filter = {sizeof not_from_other_homes / sizeof *not_from_other_homes, not_from_other_homes};
+    int is_a_peers = type == SOCK_DGRAM && (own & PRIVATE_MASK) == PRIVATE;
+    if (is_a_peers && setsockopt(fd, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) < 0) return -1;
+    return REAL(bind)(fd, address, len);
 }
 
 // Clocks

@@ -11,12 +11,14 @@
 //! The links are [`stage::HomeLink`]s, the same code as in the simulator. They are driven by the kernel's timestamps
 //! and by due times, never by when a thread happened to run, so the only error is how late the last step is. That is
 //! measured, and goes into the report. Public addresses never close, so a peer that is gone is silent.
+//! TCP takes the same way: see [`streams`].
 
 mod datagram;
 mod home;
 mod plan;
 mod shard;
 mod socket;
+mod streams;
 #[cfg(test)]
 mod tests;
 mod trunk;
@@ -39,6 +41,7 @@ pub use plan::Plan;
 use shard::{Exchange, Shard};
 use socket::{Inbox, Socket};
 use stage::{Conditions, Cuts, PeerNo, Population};
+pub use streams::Streams;
 use wire::Time;
 
 use crate::Clock;
@@ -121,6 +124,14 @@ impl Network {
         let homes = &mut self.shard(peer).lock().homes;
         let home = homes.entry(peer).or_insert_with(|| Home::new(&self.exchange.population, peer));
         home.link.set_conditions(self.exchange.clock.now(), conditions);
+    }
+
+    /// Lets a home that is connected call doors, or be one.
+    pub fn open_streams(&self, peer: PeerNo, runtime: &tokio::runtime::Handle) -> Result<Streams> {
+        let streams = Streams::open(self.exchange.clone(), peer, runtime);
+        let streams = streams.with_context(|| format!("cannot listen at {}", self.plan().proxy(peer)))?;
+        self.shard(peer).lock().homes.get_mut(&peer).context("it has no home")?.streams = Some(streams.news.clone());
+        Ok(streams)
     }
 
     pub fn disconnect(&self, peer: PeerNo) {

@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
-use stage::{Copies, Cuts, Endpoint, PeerNo, Population};
+use stage::{Copies, Cuts, PeerNo, Population};
 use wire::{Map, Time};
 
 use super::Plan;
 use super::datagram::{Datagram, Leg};
 use super::home::Home;
 use super::socket::{Inbox, Parcel, Socket};
+use super::streams::News;
 use super::trunk::{self, Bundle, Outbox};
 use super::watch::Watch;
 use crate::Clock;
@@ -90,7 +91,6 @@ impl Shard {
         (0..BATCHES_A_ROUND).all(|_| {
             inbox.receive(&self.socket, exchange.clock, |arrival| {
                 if let (Some(from), Some(to)) = (plan.listener(arrival.from), plan.endpoint(arrival.to)) {
-                    let from = Endpoint::main(from);
                     came.push((arrival.at, Datagram { leg: Leg::Uplink, from, to, bytes: arrival.bytes.to_vec() }));
                 }
             })
@@ -99,9 +99,7 @@ impl Shard {
             watch.run(exchange.clock.now());
             (0..BATCHES_A_ROUND).all(|_| {
                 inbox.receive(&exchange.trunk, exchange.clock, |arrival| {
-                    for (wait, datagram) in
-                        trunk::unwrap(arrival.bytes, plan).filter(|(_, it)| plan.is_here(it.keeper()))
-                    {
+                    for (wait, datagram) in trunk::unwrap(arrival.bytes).filter(|(_, it)| plan.is_here(it.keeper())) {
                         if !plan.is_here(datagram.from.peer) {
                             watch.hear(arrival.at, plan.machine_of(datagram.from.peer));
                         }
@@ -150,12 +148,16 @@ impl Shard {
                 // A machine that cuts off its own coordinators is the only one that knows who they are.
                 Leg::Downlink if !plan.is_here(datagram.from.peer) && self.cuts.sever(datagram.from.peer, keeper) => {}
                 Leg::Downlink => {
-                    let copies = home.receive(due, &datagram);
+                    let copies = home.receive(due, &mut datagram);
                     self.route_copies(copies, Datagram { leg: Leg::Delivery, ..datagram });
+                }
+                Leg::Delivery if datagram.to.port == Plan::TCP => {
+                    let segment = News::Segment(datagram.from.peer, datagram.bytes);
+                    let _ = home.streams.as_ref().map(|streams| streams.send(segment));
                 }
                 Leg::Delivery => {
                     let from = plan.public_ip(datagram.from);
-                    delivered.push(Parcel { from, to: plan.private(keeper), bytes: datagram.bytes });
+                    delivered.push(Parcel { from, to: plan.socket(datagram.to), bytes: datagram.bytes });
                     dues.push(due);
                 }
             }
@@ -163,7 +165,7 @@ impl Shard {
         self.refused += self.socket.send(&delivered);
         // The lock is kept while they are sent, or another thread's bundles could overtake them.
         if let Some(mut outbox) = exchange.outbox.try_lock() {
-            for Bundle { machine, due, bytes } in outbox.take_due(plan, exchange.clock.now()) {
+            for Bundle { machine, due, bytes } in outbox.take_due(exchange.clock.now()) {
                 forwarded.push(Parcel { from: Ipv4Addr::UNSPECIFIED, to: plan.trunk(machine), bytes });
                 dues.push(due);
             }

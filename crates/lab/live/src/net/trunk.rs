@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use stage::{Endpoint, PeerNo};
 use wire::Time;
 
 use super::Plan;
 use super::datagram::{Datagram, Leg};
 
-/// A leg, two public addresses, a wait and a length.
-const HEADER: usize = 15;
+/// A leg, two endpoints, a wait and a length.
+const HEADER: usize = 17;
 /// A bundle is no longer than a peer's longest datagram would be alone.
 const ROOM: usize = 1400 + HEADER;
 
@@ -43,7 +44,7 @@ impl Outbox {
         self.due[machine] = self.due[machine].min(due);
     }
 
-    pub fn take_due(&mut self, plan: &Plan, now: Time) -> Vec<Bundle> {
+    pub fn take_due(&mut self, now: Time) -> Vec<Bundle> {
         let mut bundles = Vec::new();
         for (machine, (due, waiting)) in (0..).zip(self.due.iter_mut().zip(&mut self.waiting)) {
             while *due <= now {
@@ -52,7 +53,7 @@ impl Outbox {
                     && (bytes.is_empty() || bytes.len() + HEADER + next.get().bytes.len() <= ROOM)
                 {
                     let ((due, _), datagram) = next.remove_entry();
-                    wrap(&datagram, due.max(now) - now, plan, &mut bytes);
+                    wrap(&datagram, due.max(now) - now, &mut bytes);
                 }
                 bundles.push(Bundle { machine, due: *due, bytes });
                 *due = waiting.keys().next().map_or(Time::NEVER, |(due, _)| *due);
@@ -62,24 +63,35 @@ impl Outbox {
     }
 }
 
-fn wrap(datagram: &Datagram, wait: Duration, plan: &Plan, into: &mut Vec<u8>) {
+fn wrap(datagram: &Datagram, wait: Duration, into: &mut Vec<u8>) {
     into.push(datagram.leg as u8);
-    into.extend([datagram.from, datagram.to].map(|endpoint| plan.public_ip(endpoint).octets()).as_flattened());
+    into.extend([datagram.from, datagram.to].map(pack).as_flattened());
     into.extend(u32::try_from(wait.as_micros()).unwrap_or(u32::MAX).to_le_bytes());
     into.extend((datagram.bytes.len() as u16).to_le_bytes());
     into.extend(&datagram.bytes);
 }
 
+/// A peer's number has 18 bits.
+fn pack(Endpoint { peer, port }: Endpoint) -> [u8; 5] {
+    let ([a, b, c, _], [d, e]) = (peer.0.to_le_bytes(), port.to_le_bytes());
+    [a, b, c, d, e]
+}
+
+fn unpack([a, b, c, d, e]: [u8; 5]) -> Endpoint {
+    Endpoint { peer: PeerNo(u32::from_le_bytes([a, b, c, 0])), port: u16::from_le_bytes([d, e]) }
+}
+
 /// The datagrams in a bundle, each with the time that it has left to wait.
-pub fn unwrap(mut bundle: &[u8], plan: &Plan) -> impl Iterator<Item = (Duration, Datagram)> {
+pub fn unwrap(mut bundle: &[u8]) -> impl Iterator<Item = (Duration, Datagram)> {
     std::iter::from_fn(move || {
-        let (&[leg, a, b, c, d, e, f, g, h, ref wait @ .., low, high], rest) = bundle.split_first_chunk::<HEADER>()?;
+        let (&[leg, a, b, c, d, e, f, g, h, i, j, ref wait @ .., low, high], rest) =
+            bundle.split_first_chunk::<HEADER>()?;
         let bytes;
         (bytes, bundle) = rest.split_at_checked(u16::from_le_bytes([low, high]).into())?;
         let datagram = Datagram {
             leg: *[Leg::Uplink, Leg::Downlink].get(usize::from(leg))?,
-            from: plan.endpoint([a, b, c, d].into())?,
-            to: plan.endpoint([e, f, g, h].into())?,
+            from: unpack([a, b, c, d, e]),
+            to: unpack([f, g, h, i, j]),
             bytes: bytes.to_vec(),
         };
         Some((Duration::from_micros(u32::from_le_bytes(*wait).into()), datagram))
@@ -89,8 +101,6 @@ pub fn unwrap(mut bundle: &[u8], plan: &Plan) -> impl Iterator<Item = (Duration,
 #[cfg(test)]
 mod tests {
     use std::net::Ipv4Addr;
-
-    use stage::{Endpoint, PeerNo};
 
     use super::*;
 
@@ -105,8 +115,8 @@ mod tests {
         }
         let mut sent_at = |now| -> Vec<(u32, Vec<_>)> {
             let read = |(wait, it): (_, Datagram)| ((Time(now) + wait).0, it.to.peer.0, it.bytes.len());
-            let bundles = outbox.take_due(&plan, Time(now));
-            bundles.iter().map(|it| (it.machine, unwrap(&it.bytes, &plan).map(read).collect())).collect()
+            let bundles = outbox.take_due(Time(now));
+            bundles.iter().map(|it| (it.machine, unwrap(&it.bytes).map(read).collect())).collect()
         };
         assert_eq!(sent_at(99), []);
         assert_eq!(sent_at(100), [(1, vec![(100, 1, 50), (900, 4, 60)])]);

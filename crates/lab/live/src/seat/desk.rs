@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use api::{Reply, Request};
-use client::Address;
+use client::{Address, Visit};
 use judge::{Life, Recorder, Tape, Transcript};
 use parking_lot::Mutex;
 use stage::{Move, PeerNo, Player};
@@ -20,6 +20,8 @@ use crate::Connection;
 
 /// How often a client knocks at a peer that does not answer yet. It is the error in `join_ms`.
 const KNOCK_EVERY: Duration = Duration::from_millis(20);
+/// A page's, between two connections.
+const PAUSE: Duration = Duration::from_millis(100);
 /// Requests that may wait for a peer that has stopped reading. Any more go unanswered.
 const BACKLOG: usize = 4096;
 
@@ -33,6 +35,7 @@ pub struct Desk {
 
 struct State {
     id: PeerId,
+    is_visitor: bool,
     player: Player,
     recorder: Recorder,
     transcript: Option<Transcript>,
@@ -59,6 +62,7 @@ impl Desk {
         let (transcript, transcribed) = (venue.transcript.clone(), Vec::new());
         let state = State {
             id,
+            is_visitor: population.is_visitor(peer),
             player,
             recorder,
             transcript,
@@ -147,6 +151,22 @@ impl Desk {
         }
     }
 
+    /// The same for a visitor, with whichever door takes it.
+    pub async fn visit(self: Arc<Self>, run: Run, visit: Visit) {
+        loop {
+            if let Ok(connection) = visit.connect().await {
+                self.converse(run, connection).await;
+                let joining = Reply::Waiting { why: api::Wait::Joining };
+                self.turn_during(run, |state, now, _| state.recorder.got(now, &joining));
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.state.lock().line.is_some()
+    }
+
     async fn converse(&self, run: Run, Connection { mut requests, mut replies, .. }: Connection) {
         let (line, mut waiting) = mpsc::channel(BACKLOG);
         self.turn_during(run, |state, now, moves| {
@@ -190,8 +210,12 @@ impl Desk {
 impl State {
     fn hear(&mut self, now: Time, reply: &Reply, moves: &mut Vec<Move>) {
         if !Hearsay::asked_for(reply) {
+            let could_act = self.player.can_act();
             self.recorder.got(now, reply);
             self.player.hear(now, reply, moves);
+            if self.is_visitor && self.player.can_act() && !could_act {
+                self.recorder.has_a_door(now, true);
+            }
         }
         if let Some(request) = self.hearsay.as_mut().and_then(|said| said.hear(self.id, self.player.sight(), reply)) {
             self.send(request);

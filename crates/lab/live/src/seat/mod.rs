@@ -1,5 +1,6 @@
 //! One peer as the lab holds it: a computer, the player at it, and what is seen of both.
 
+mod browser;
 mod desk;
 mod hearsay;
 mod output;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use browser::Browser;
 pub use desk::Desk;
 use judge::{Life, Spent, Transcript, Usage};
 pub use output::PeerLog;
@@ -23,11 +25,11 @@ use stage::scenario::DiskFate;
 use stage::{Conditions, PeerNo, Population};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
-use wire::{CellId, Invite, Rng, Time, World};
+use wire::{CellId, DoorUrl, Invite, Rng, Time, World};
 
 use crate::Clock;
 use crate::machine::{Computer, Places, Signal, Syncs, load};
-use crate::net::Network;
+use crate::net::{Network, Plan, Streams};
 
 /// What all the seats of one machine share.
 pub struct Venue {
@@ -52,6 +54,13 @@ impl Venue {
 
     pub fn all_seats(&self) -> Vec<Arc<Seat>> {
         self.seats.read().values().cloned().collect()
+    }
+
+    /// Those whose peers run, and so can be asked something.
+    pub fn running_peers(&self) -> Vec<Arc<Seat>> {
+        let mut seats = self.all_seats();
+        seats.retain(|seat| seat.is_running() && seat.browser.is_none());
+        seats
     }
 
     /// Reads every disk before it records any, and records older configurations and new replicas first. A recruit can be admitted and
@@ -86,6 +95,10 @@ pub struct Seat {
     pub desk: Arc<Desk>,
     timekeeper: AbortHandle,
     process: Mutex<Process>,
+    /// A visitor has this in the place of a process.
+    browser: Option<Mutex<Browser>>,
+    /// In a world with doors.
+    streams: Option<Streams>,
     shelves: Mutex<Option<Shelves>>,
     /// When its wake-ups were last counted, and how many its process had then had.
     woken: Mutex<(Time, u64)>,
@@ -102,21 +115,24 @@ struct Process {
 }
 
 impl Seat {
-    pub fn new(venue: &Venue, no: PeerNo, computer: Computer) -> Arc<Self> {
+    pub fn new(venue: &Venue, no: PeerNo, computer: Computer) -> Result<Arc<Self>> {
         let (population, places) = (&venue.population, computer.places.clone());
         let desk = Arc::new(Desk::new(venue, no));
         let conditions = Conditions::sound(&population.traits(no));
         venue.network.connect(no, conditions);
         let (uplink_mbit, metered) = (conditions.uplink_mbit, Default::default());
-        Arc::new(Self {
+        let (has_doors, is_visitor) = (population.doors().next().is_some(), population.is_visitor(no));
+        Ok(Arc::new(Self {
             no,
+            browser: is_visitor.then(Mutex::default),
+            streams: has_doors.then(|| venue.network.open_streams(no, &venue.runtime)).transpose()?,
             timekeeper: venue.runtime.spawn(desk.clone().keep_time()).abort_handle(),
             desk,
             process: Mutex::new(Process { computer, life: Life::Stopped, uplink_mbit, started: Time(0), metered }),
-            shelves: Mutex::new(Some(Shelves::of(&places.folder))),
+            shelves: Mutex::new((!is_visitor).then(|| Shelves::of(&places.folder))),
             places,
             woken: Mutex::default(),
-        })
+        }))
     }
 
     pub fn life(&self) -> Life {
@@ -129,10 +145,26 @@ impl Seat {
 
     pub fn start(&self, venue: &Arc<Venue>, invite: Option<&Invite>) -> Result<()> {
         self.strike(Life::Stopped);
-        let always_on = venue.population.is_always_on(self.no);
-        let binary = if venue.upgraded.read().contains(&self.no) { &venue.next_binary } else { &venue.binary };
-        let output = launch(&mut self.process.lock().computer, binary, invite, always_on, Stdio::null())?;
+        if let Some(browser) = &self.browser {
+            self.process.lock().life = Life::Started;
+            self.tell_streams(Life::Started);
+            browser.lock().open(venue, self.no, invite, &self.desk);
+            return Ok(());
+        }
+        let command = command(binary(venue, self.no), invite, &venue.population, venue.network.plan(), self.no);
+        let output = launch(&mut self.process.lock().computer, command, Stdio::null())?;
         self.welcome(venue, output)
+    }
+
+    fn tell_streams(&self, life: Life) {
+        if let Some(streams) = &self.streams {
+            streams.set_life(life);
+        }
+    }
+
+    /// The door that a visitor plays through.
+    pub fn door(&self) -> Option<DoorUrl> {
+        self.browser.as_ref()?.lock().door().filter(|_| self.desk.is_connected())
     }
 
     /// Begins to watch, and to play at, a process that has just been let go.
@@ -141,6 +173,7 @@ impl Seat {
         let now = venue.clock.now();
         (process.life, process.started, process.metered) = (Life::Started, now, (now, Duration::ZERO, Duration::ZERO));
         *self.woken.lock() = (now, 0);
+        self.tell_streams(Life::Started);
         venue.network.take_sent(self.no);
         venue.network.take_household(self.no);
         let run = self.desk.process_started();
@@ -166,11 +199,19 @@ impl Seat {
         if life == Life::Resumed {
             self.desk.record(|recorder, now| recorder.life(now, life));
         }
+        self.tell_streams(life);
         process.computer.signal(signal);
         match life {
             Life::Stopped => self.desk.process_stopped(),
             Life::Leaving | Life::Paused => self.desk.record(|recorder, now| recorder.life(now, life)),
             Life::Started | Life::Resumed => {}
+        }
+        if let (Some(browser), Life::Leaving | Life::Stopped) = (&self.browser, life) {
+            browser.lock().close();
+            // A tab closes at once.
+            if std::mem::replace(&mut process.life, Life::Stopped) == Life::Leaving {
+                self.desk.process_stopped();
+            }
         }
     }
 
@@ -299,27 +340,37 @@ impl Drop for Seat {
     }
 }
 
-/// Starts `driftmoor` on a computer whose folder is ready, and returns its log. It waits for the end of
-/// `gate` before it begins.
-pub fn launch(
-    computer: &mut Computer,
-    binary: &Path,
-    invite: Option<&Invite>,
-    always_on: bool,
-    gate: Stdio,
-) -> Result<PipeReader> {
-    let (output, input) = std::io::pipe()?;
+fn binary(venue: &Venue, peer: PeerNo) -> &Path {
+    if venue.upgraded.read().contains(&peer) { &venue.next_binary } else { &venue.binary }
+}
+
+/// All of a peer's command but where its files are.
+pub fn command(binary: &Path, invite: Option<&Invite>, population: &Population, plan: &Plan, peer: PeerNo) -> Command {
     let mut command = Command::new(binary);
     match invite {
         Some(invite) => command.arg("join").arg(invite.to_string()),
         None => command.arg("run"),
     };
+    command.args(["--dht", "off", "--lan", "off", "--map-port", "never"]);
+    command.args(population.is_always_on(peer).then_some("--always-on"));
+    if population.is_door(peer) {
+        command.args(["--door", &population.door_url(peer).to_string(), "--door-listen", &plan.door(peer).to_string()]);
+        command.args(["--door-visitors", &stage::VISITORS_A_DOOR.to_string()]);
+        // It would start one for each core of the real machine.
+        command.env("TOKIO_WORKER_THREADS", "2");
+    }
+    command.env("HTTP_PROXY", format!("http://{}", plan.proxy(peer))).env_remove("NO_PROXY").env_remove("no_proxy");
+    command
+}
+
+/// Starts `driftmoor` on a computer whose folder is ready, and returns its log. It waits for the end of
+/// `gate` before it begins.
+pub fn launch(computer: &mut Computer, mut command: Command, gate: Stdio) -> Result<PipeReader> {
+    let ((output, input), binary) = (std::io::pipe()?, PathBuf::from(command.get_program()));
     let Places { folder, marks, .. } = &computer.places;
     command.args(["--log-format", "json", "--dir"]).arg(folder).arg("--marks").arg(marks);
     // In a scenario nothing outside the folder outlives a reboot, so the counter goes with the mark.
     command.arg("--state").arg(marks);
-    command.args(["--dht", "off", "--lan", "off", "--map-port", "never"]);
-    command.args(always_on.then_some("--always-on"));
     command.stdin(gate).stdout(Stdio::null()).stderr(input);
     computer.start(command).with_context(|| format!("cannot start {}", binary.display()))?;
     Ok(output)

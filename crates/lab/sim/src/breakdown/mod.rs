@@ -1,4 +1,4 @@
-//! Finds out where each action's time went. See `docs/BREAKDOWN.md`.
+//! Finds out where each action's time went. See `docs/TESTING.md`.
 //!
 //! Each host keeps a [`Diary`] of the last half minute: the messages that did something for an action, the datagrams
 //! that brought them, and its syncs. When the judge has timed a sighting, [`critical_path`] walks back through the

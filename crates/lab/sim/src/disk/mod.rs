@@ -87,6 +87,13 @@ impl Disk {
         self.backup = self.contents.clone();
     }
 
+    /// Of a stopped peer. Its chunks stay.
+    pub fn lose_log(&mut self, tell: Listener) {
+        self.contents.records = records::Records::default();
+        self.undo.clear();
+        tell(Change::Replaced, &self.contents);
+    }
+
     /// The disk of a stopped peer and its backup change places.
     pub fn swap_with_backup(&mut self, tell: Listener) {
         std::mem::swap(&mut self.contents, &mut self.backup);

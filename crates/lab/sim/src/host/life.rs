@@ -107,6 +107,12 @@ impl Host {
         std::mem::replace(&mut disk.guard, guard)
     }
 
+    pub fn lose_log(&mut self, now: Time) {
+        let Self { disk, shelves, recorder, .. } = self;
+        recorder.rebooted(now, true);
+        disk.lose_log(&mut |change, contents| shelves.note(now, change, contents, recorder));
+    }
+
     pub fn renumber(&mut self) {
         self.line.router.renumber();
     }

@@ -414,6 +414,7 @@ impl Host {
                     self.line.transmit(now, to, datagram, network, &mut context.scratch.sent);
                 }
             }
+            Effect::Exercise { datagrams } => self.processor.charge_exercise(now, datagrams),
             Effect::Diverted { .. } => {}
             Effect::Write(batch) => self.disk.write(batch),
             Effect::StoreChunk(chunk, blob) => self.disk.submit(now, ChunkJob::Store(chunk, blob)),
@@ -428,7 +429,12 @@ impl Host {
             Effect::Reply(_, reply) => self.reply(now, reply),
             Effect::Note(note) => {
                 trace::note(&note);
-                self.recorder.note(now, note);
+                let is_meant =
+                    matches!(note, peer::Note::Alarm { trouble: api::Trouble::HaltedByBug | api::Trouble::Bug, .. })
+                        && self.peer().is_some_and(|it| it.planted().has(wire::Bug::PanicInRules));
+                if !is_meant {
+                    self.recorder.note(now, note);
+                }
                 self.transcript.iter_mut().for_each(|transcript| transcript.notes.push((now, note)));
             }
             Effect::Exit => self.kill(now, DiskFate::Kept),

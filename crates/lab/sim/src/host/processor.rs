@@ -36,8 +36,12 @@ pub struct Processor {
 impl Processor {
     pub fn charge_datagram(&mut self, now: Time) {
         self.datagrams += 1;
-        self.spent_until = self.spent_until.max(now) + self.per_datagram;
-        self.charge(now, costs::DATAGRAM);
+        self.charge_exercise(now, 1);
+    }
+
+    pub fn charge_exercise(&mut self, now: Time, datagrams: u32) {
+        self.spent_until = self.spent_until.max(now) + self.per_datagram * datagrams;
+        self.charge(now, costs::DATAGRAM * datagrams);
     }
 
     pub fn charge(&mut self, now: Time, cost: Duration) {

@@ -25,7 +25,12 @@ pub struct Page {
 impl Loopback {
     /// From its next start on.
     pub fn make_door(&mut self, peer: usize) {
-        (self.machines[peer].is_always_on, self.machines[peer].is_door) = (true, true);
+        self.make_door_at(peer, &format!("door{peer}.example.org"));
+    }
+
+    pub fn make_door_at(&mut self, peer: usize, url: &str) {
+        (self.machines[peer].is_always_on, self.machines[peer].door) =
+            (true, Some(url.parse().expect("it is an address")));
     }
 
     pub fn set_udp(&mut self, peer: usize, passes: bool) {
@@ -42,6 +47,11 @@ impl Loopback {
     pub fn visit(&mut self, peer: usize, page: Page) {
         self.machines[peer].page = Some(page);
         self.start(&[peer]);
+    }
+
+    /// Whether its door would hang up, so that it tries another.
+    pub fn is_sent_on(&self, visitor: usize) -> bool {
+        self.machines[visitor].process.as_ref().is_some_and(|peer| peer.is_door_cut_off())
     }
 
     pub fn page(&mut self, visitor: usize) -> &mut Page {
@@ -64,21 +74,25 @@ impl Loopback {
 
     /// Between a boot and the first input.
     pub(super) fn set_up_doors(&mut self, peer: usize) {
-        let page = self.machines[peer].page.as_ref().map(|page| (self.folder(page.door).contact(), page.last_login));
+        let page = self.machines[peer].page.clone().map(|page| (self.folder(page.door).contact(), page));
         let machine = &mut self.machines[peer];
         let Some(process) = &mut machine.process else { return };
-        if machine.is_door {
-            process.open_door(format!("door{peer}.example.org").parse().expect("it is a name"));
+        if let Some(url) = machine.door.clone() {
+            process.open_door(url);
         }
-        if let Some((door, last_login)) = page {
-            process.enter_by(door, door, last_login);
+        if let Some((door, page)) = page {
+            process.enter_by(door, door, page.last_login, &page.memory);
         }
     }
 
     /// Whose machine a datagram reaches.
     pub(super) fn route(&self, peer: usize, to: SocketAddr, datagram: Vec<u8>) -> Option<(usize, Delivery)> {
-        let (from, stand_in) = (self.folder(peer).addr, |peer: usize| carried_addr(&[peer as u8], 1));
-        let mut all = self.everybody().into_iter();
+        // Each WebSocket has an address of its own.
+        let stand_in = |peer: usize| {
+            let call = self.machines[peer].process.as_ref().and_then(Peer::door_call);
+            carried_addr(&[peer as u8], call.map_or(0, |(call, _)| call.serial as u16))
+        };
+        let (from, mut all) = (self.folder(peer).addr, self.everybody().into_iter());
         let (to, from) = match to {
             CARRIER => (self.door_of(peer)?, stand_in(peer)),
             _ if is_carried(to) => (all.find(|&it| stand_in(it) == to && self.door_of(it) == Some(peer))?, CARRIER),

@@ -70,7 +70,7 @@ struct Machine {
     replies: Vec<Reply>,
     is_online: bool,
     deaf_to: Option<usize>,
-    is_door: bool,
+    door: Option<wire::DoorUrl>,
     has_udp: bool,
     page: Option<Page>,
 }
@@ -85,7 +85,7 @@ impl Machine {
             replies: Vec::new(),
             is_online: true,
             deaf_to: None,
-            is_door: false,
+            door: None,
             has_udp: true,
             page: None,
         }

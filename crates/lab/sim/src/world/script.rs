@@ -163,9 +163,20 @@ impl Sim {
         left_behind
     }
 
+    /// A stopped peer's log is damaged, and its chunks are not.
+    pub fn lose_log(&mut self, peer: PeerNo) {
+        self.engine.with(peer, |host, context| host.lose_log(context.now));
+    }
+
     /// Flips a bit in one chunk, under a peer that may be running.
     pub fn damage(&mut self, peer: PeerNo, chunk: Hash) {
         self.engine.with(peer, |host, _| host.disk.contents.damage(chunk));
+    }
+
+    /// Puts a chunk on a peer's disk behind its back, as if it were among the copies of an earlier day.
+    pub fn copy_chunk(&mut self, from: PeerNo, to: PeerNo, chunk: Hash) {
+        let blob = self.engine.host(from).disk.contents.clone().read(chunk).expect("the chunk is whole there");
+        self.engine.with(to, |host, _| host.disk.contents.store(blob.name(), blob));
     }
 
     /// Gives the peer its sound conditions, with these changes.

@@ -4,15 +4,17 @@ use api::{Outcome, Refusal, Reply};
 use driftmoor_sim::Sim;
 use peer::Note;
 use rules::Action;
+use wire::Time;
 
-use crate::telling::secs;
+use crate::telling::{Telling, secs};
 
 /// So many players each write so many bytes, once a second. The last 30 of 50 seconds are judged.
 fn write_at_once(players: u32, bytes: usize, mbit: f32) {
     write_at_once_with("", players, bytes, mbit);
 }
 
-fn write_at_once_with(keys: &str, players: u32, bytes: usize, mbit: f32) {
+/// Returns the world after the writing, and when the judged seconds began.
+fn after_writing(keys: &str, players: u32, bytes: usize, mbit: f32) -> (Sim, Time) {
     let mut sim = Sim::story(&format!(
         "peers.online = {players}\npeers.uplink_mbit = [[1.0, {mbit}]]\n\
          world.cells_per_peer = 0.01\nworld.cell_kb = 20\n{keys}"
@@ -25,6 +27,11 @@ fn write_at_once_with(keys: &str, players: u32, bytes: usize, mbit: f32) {
             sim.run_for(secs(1) / players);
         }
     }
+    (sim, judged)
+}
+
+fn write_at_once_with(keys: &str, players: u32, bytes: usize, mbit: f32) {
+    let (sim, judged) = after_writing(keys, players, bytes, mbit);
     let replies = sim.peers().flat_map(|peer| &sim.transcript(peer).replies).filter(|(at, _)| *at >= judged);
     let (mut saved, mut refused, mut others) = (0, 0, Vec::new());
     for (_, reply) in replies {
@@ -94,5 +101,15 @@ fn so_it_does_behind_routers() {
     for seed in 1..=4 {
         let keys = format!("seed = {seed}\npeers.nat = [[0.5, 'open'], [0.25, 'cone'], [0.25, 'symmetric']]");
         write_at_once_with(&keys, 14, 1700, 1.0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 733")]
+fn no_long_writing_ends_unknown_among_more_writers_on_the_thinnest_line() {
+    for players in [8, 10, 12] {
+        let (sim, judged) = after_writing("", players, 16_000, 0.5);
+        let is_unknown = |reply: &Reply| matches!(reply, Reply::Outcome { outcome: Outcome::Unknown, .. });
+        assert!(!sim.peers().any(|it| sim.was_told(it, judged, is_unknown)), "known issue 733: among {players}");
     }
 }

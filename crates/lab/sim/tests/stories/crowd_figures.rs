@@ -73,6 +73,27 @@ fn an_arrival_from_among_strangers_costs_the_coordinator_little_more_than_its_ow
 }
 
 #[test]
+fn a_rush_of_strangers_on_hosts_with_thin_lines_brings_no_storm_of_dials() {
+    let mut sim = world_of(
+        "warmup = '15s'\nduration = '18s'\nsettle = '10s'\nworld = { cells_per_peer = 1, cell_kb = 200 }\n\
+         churn.median_session = 'never'\nplayers.actions_per_s = 0.1\npeers.online = 400\n\
+         [[event]]\nat = '2s'\nkind = 'crowd'\nplayers = 200\nover = '6s'\nfor = '10s'\nhost_uplink_mbit = 1\n",
+    );
+    let cell = *sim.population().popularity().ranked().last().unwrap();
+    sim.run_to(Time(0) + secs(17));
+    let hosts = sim.voters(cell);
+    let calls = |sim: &Sim| hosts.iter().map(|&host| sim.peer(host).unwrap().usage().calls).sum::<u64>();
+    let dials = |sim: &Sim| sim.peers().filter_map(|it| sim.peer(it)).map(|it| it.usage().dials).sum::<u64>();
+    let before = (calls(&sim), dials(&sim));
+    sim.run_to(Time(0) + secs(32));
+    let (calls, dials) = (calls(&sim) - before.0, dials(&sim) - before.1);
+    let arrivals = sim.peers().filter(|&peer| sim.cell_of(peer) == Some(cell)).count();
+    assert!(arrivals >= 100, "the scene is not set: {arrivals} arrivals");
+    assert!(calls < 700 && dials < 3300, "{calls} calls, {dials} dials");
+    report(sim);
+}
+
+#[test]
 fn a_peer_uses_no_more_than_its_share_of_a_core_and_its_player_waits() {
     let [ample, short] = [1.0, 0.003].map(|cores| {
         let mut sim = world(&format!("peers = {{ online = 20, cores = [[1, {cores}]] }}"));

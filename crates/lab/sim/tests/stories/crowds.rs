@@ -110,11 +110,14 @@ fn the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view() {
     let (before, coordinator, since) = (relays(&mut sim), sim.coordinator(SQUARE).unwrap(), sim.now());
     let loads: Vec<_> = before.iter().map(|&relay| (sim.status(relay).feeding, relay)).collect();
     sim.crash(coordinator, DiskFate::Kept);
-    sim.run_for(secs(2));
-    assert_eq!(changes_of_coordinator(&sim, since), 1);
+    sim.within(2, "the election", |sim| changes_of_coordinator(sim, since) > 0);
+    // Its first review comes after a second, and may retire a relay.
+    sim.run_for(Duration::from_millis(900));
     // A relay that is recruited into the group is excused from relaying.
     let (inherited, voters) = (relays(&mut sim), sim.voters(SQUARE));
     assert!(before.iter().all(|relay| inherited.contains(relay) || voters.contains(relay)));
+    sim.run_for(since + secs(2) - sim.now());
+    assert_eq!(changes_of_coordinator(&sim, since), 1);
     let strays = strays_during(&mut sim, secs(3));
     assert_eq!(strays, [], "these lost their relay, and were not moved off it by the coordinator");
     assert!(longest_silence(&sim, since, coordinator) < secs(3));
@@ -174,9 +177,7 @@ fn a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload() {
     assert!(longest <= secs(2) && elections == 0, "it took {longest:?}, and {elections} elections");
 }
 
-/// Known issue 621.
 #[test]
-#[should_panic(expected = "not within 2 s: the successor has handed the crowd on")]
 fn so_it_does_if_that_coordinator_has_only_just_taken_over() {
     let mut sim = crowd_behind_deep_queues(1);
     let first = sim.coordinator(SQUARE).unwrap();

@@ -10,7 +10,7 @@ use stage::scenario::DiskFate;
 use wire::{CellId, Lane, MemberId, Time};
 
 pub use crate::custody::world;
-use crate::custody::{settled_custodian, withhold_removal, world_apart, world_with};
+use crate::custody::{settled_coordinator, settled_custodian, withhold_removal, world_apart, world_with};
 use crate::telling::{Telling, secs};
 use crate::thaws::{MIDDLE, ROOT, power_cut, shared, visit, wards_of_root};
 
@@ -205,7 +205,7 @@ fn so_it_does_if_that_one_has_missed_a_change_of_voters() {
 #[should_panic(expected = "known issue 21: a promiser that has logged a change of voters waits for its custodian")]
 fn so_it_does_if_that_one_has_a_change_of_voters_under_way() {
     let (mut sim, cell) = world();
-    let coordinator = sim.coordinator(cell).unwrap();
+    let coordinator = settled_coordinator(&mut sim, cell);
     let mut followers = voters_at(&sim, coordinator, cell);
     followers.retain(|voter| *voter != coordinator);
     let (gone, free, rest) = (&followers[..2], &followers[2..6], &followers[6..]);
@@ -215,6 +215,7 @@ fn so_it_does_if_that_one_has_a_change_of_voters_under_way() {
     withhold_removal(&mut sim, cell, coordinator, gone[1]);
     kill(&mut sim, &gone[..1]);
     sim.within(10, "all know of the first removal", |sim| followers[1..].iter().all(|it| sizes(sim, *it) == (8, 8)));
+    assert_eq!(sim.coordinator(cell), Some(coordinator), "the scene is not set");
     kill(&mut sim, &gone[1..]);
     sim.within(10, "the second removal is proposed", |sim| sizes(sim, coordinator) == (8, 7));
     kill(&mut sim, free);

@@ -63,14 +63,18 @@ fn neighbourhood(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
     peers
 }
 
-/// Waits for a coordinator of the root that outlasts two reviews of its place. The first few hand over to better placed voters.
 pub fn settled_custodian(sim: &mut Sim) -> PeerNo {
+    settled_coordinator(sim, ROOT)
+}
+
+/// Waits for a coordinator that outlasts two reviews of its place. The first few hand over to better placed voters.
+pub fn settled_coordinator(sim: &mut Sim, cell: CellId) -> PeerNo {
     let stays = |_| {
-        let custodian = sim.coordinator(ROOT);
-        let has_gone = sim.run_until(secs(60), |sim| sim.coordinator(ROOT) != custodian);
-        custodian.filter(|_| !has_gone)
+        let coordinator = sim.coordinator(cell);
+        let has_gone = sim.run_until(secs(60), |sim| sim.coordinator(cell) != coordinator);
+        coordinator.filter(|_| !has_gone)
     };
-    (0..10).find_map(stays).expect("the scene is not set: the root keeps changing hands")
+    (0..10).find_map(stays).expect("the scene is not set: the cell keeps changing hands")
 }
 
 /// The coordinator tells nobody of this voter's removal, since whoever heard would pass it on. Nor can it recruit or hand

@@ -280,6 +280,25 @@ fn a_second_backup_fetches_only_the_cells_that_have_changed() {
 }
 
 #[test]
+fn peers_that_keep_a_set_share_a_recent_cut_and_replace_an_old_one() {
+    let mut sim = travelling_world(10, 1);
+    let keep_a_set = |sim: &mut Sim, peer, cuts| {
+        let mut backup = Backup::begin(sim, PeerNo(peer), &[]);
+        backup.collector = backup.collector.in_the_background(secs(20));
+        backup.end(sim, 30, cuts)
+    };
+    let due = items_carried(&sim);
+    let first = keep_a_set(&mut sim, 0, 1);
+    let second = keep_a_set(&mut sim, 1, 1);
+    assert_eq!(first.collection.tips(), second.collection.tips());
+    assert_whole(&sim, &second, &due);
+    sim.run_for(secs(22));
+    let due = items_carried(&sim);
+    let third = keep_a_set(&mut sim, 2, 2);
+    assert_whole(&sim, &third, &due);
+}
+
+#[test]
 fn a_frozen_cell_costs_nothing_unless_others_show_what_its_copies_lack() {
     for is_behind in [false, true] {
         let mut sim = quiet_world("peers.online = 60");

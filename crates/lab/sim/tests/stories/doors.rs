@@ -90,6 +90,12 @@ fn moved_to(world: &mut Loopback, visitor: usize, door: usize) -> usize {
     number
 }
 
+fn without_a_route(world: &mut Loopback, visitor: usize) -> wire::Bytes {
+    let records = peer::visitors_records(&world.page(visitor).memory);
+    let (_, chain) = records.iter().find(|(key, _)| *key == peer::stored::lineage_key()).unwrap();
+    peer::visitors_memory(&wire::decode::<wire::Chain>(chain).unwrap().verify(&world.folder(visitor).world).unwrap())
+}
+
 fn outcome_of(world: &mut Loopback, peer: usize, request: Request) -> Outcome {
     let outcome = |reply| if let Reply::Outcome { outcome, .. } = reply { Some(outcome) } else { None };
     world.ask(peer, |_| request.clone(), outcome).unwrap()
@@ -131,6 +137,27 @@ fn a_peer_that_loses_udp_and_then_its_door_plays_on_and_remembers_the_doors_afte
 }
 
 #[test]
+fn a_peer_without_udp_soon_passes_over_a_door_that_vanished_with_its_own() {
+    for survivor in 0..2 {
+        let mut world = world(6);
+        let third = invited(&mut world);
+        world.make_door(third);
+        world.start(&[third]);
+        let bo = 5;
+        world.run_for(secs(10));
+        world.set_udp(bo, false);
+        time_to_play(&mut world, bo);
+        let (own, mut doors) = (world.door_of(bo).unwrap(), vec![DOORS[0], DOORS[1], third]);
+        doors.retain(|door| *door != own);
+        let survivor = doors.remove(survivor);
+        world.kill(&[own, doors[0]]);
+        world.run_for(Duration::from_millis(4200));
+        assert_eq!(world.door_of(bo), Some(survivor));
+        time_to_play(&mut world, bo);
+    }
+}
+
+#[test]
 fn two_peers_behind_different_doors_reach_each_other() {
     let mut world = world(0);
     let pair = DOORS.map(|door| {
@@ -146,6 +173,20 @@ fn two_peers_behind_different_doors_reach_each_other() {
     for status in pair.map(|peer| world.status(peer)) {
         assert_eq!((status.contacts, status.partners, status.partners_down), (4, 4, 0));
     }
+}
+
+#[test]
+fn a_door_inside_one_home_is_in_no_other_homes_invites_and_in_a_link_only_if_there_is_no_better() {
+    let mut world = world(0);
+    let home = invited(&mut world);
+    world.make_door_at(home, "http://192.168.1.5:7480");
+    world.start(&[home]);
+    world.run_for(secs(20));
+    let invite = |reply| if let Reply::Invite { invite, .. } = reply { invite.parse::<Invite>().ok() } else { None };
+    let [adas, homes] = [ADA, home]
+        .map(|peer| world.ask(peer, |tag| Request::Invite { tag, options: Default::default() }, invite).unwrap());
+    assert_eq!([&adas, &homes].map(|it| it.doors.iter().filter(|door| door.url.is_local()).count()), [0, 1]);
+    assert!(homes.link().unwrap().starts_with("https://door"));
 }
 
 #[test]
@@ -173,6 +214,53 @@ fn a_visitor_plays_and_hosts_nothing_for_longer_than_a_loan() {
 }
 
 #[test]
+fn a_visitor_gets_in_though_its_door_did_not_answer_at_first() {
+    let mut world = world(2);
+    let first = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, first);
+    // The link's own contact has long gone.
+    let (cy, Folder { world: its_world, mut invite, .. }) = (world.everybody().len(), world.folder(first).clone());
+    invite.iter_mut().for_each(|invite| invite.contacts.clear());
+    world.add(folder(first, cy, its_world, invite));
+    let page = Page { door: DOORS[1], memory: without_a_route(&mut world, first), ..world.page(first).clone() };
+    world.kill(&[first]);
+    world.set_udp(cy, false);
+    world.visit(cy, page);
+    world.run_for(secs(12));
+    world.set_udp(cy, true);
+    time_to_play(&mut world, cy);
+    assert!(time_to_play(&mut world, cy) < secs(1));
+}
+
+#[test]
+fn a_visitor_whose_door_has_lost_the_other_peers_is_sent_on_and_one_whose_cell_merely_waits_is_not() {
+    for is_cut_off in [false, true] {
+        let mut world = world(4);
+        let cy = visitor(&mut world, DOORS[0]);
+        time_to_play(&mut world, cy);
+        match is_cut_off {
+            true => world.set_udp(cy, false),
+            false => world.kill(&[3, 4, 5, 6]),
+        }
+        let sent_on = (0..100).find(|_| {
+            world.run_for(Duration::from_millis(100));
+            world.is_sent_on(cy)
+        });
+        assert_eq!(sent_on.map(|tenths| tenths < 40), is_cut_off.then_some(true));
+    }
+}
+
+#[test]
+fn visitors_are_not_counted_among_the_peers_that_run_a_release() {
+    let mut world = world(2);
+    for visitor in [(); 3].map(|()| visitor(&mut world, DOORS[0])) {
+        time_to_play(&mut world, visitor);
+    }
+    let peers = |reply| if let Reply::Overview { overview, .. } = reply { Some(overview.peers) } else { None };
+    assert_eq!(world.ask(ADA, |tag| Request::Overview { tag, within_ms: None }, peers), Ok(5));
+}
+
+#[test]
 fn an_action_that_is_repeated_at_another_door_is_applied_once_and_the_old_door_is_fenced() {
     let mut world = world(4);
     let old = visitor(&mut world, DOORS[0]);
@@ -187,6 +275,24 @@ fn an_action_that_is_repeated_at_another_door_is_applied_once_and_the_old_door_i
     time_to_play(&mut world, new);
     let chat = world.look(new).unwrap().view.chat;
     assert_eq!(["once", "forged"].map(|text| chat.iter().filter(|line| line.text == text).count()), [1, 0]);
+}
+
+/// Bug 925: those handshakes are most of what a door has to do when all visitors of another come at once.
+#[test]
+fn a_visitor_at_its_next_door_plays_first_and_meets_the_rest_of_a_small_world_later() {
+    let (mut world, peers) = (world(14), 17);
+    let old = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, old);
+    world.run_for(secs(5));
+    let new = moved_to(&mut world, old, DOORS[1]);
+    world.kill(&[old]);
+    assert!(time_to_play(&mut world, new) < secs(1));
+    world.run_for(secs(2));
+    let met = world.status(new).contacts;
+    assert!(met <= peers / 2, "it has met {met}");
+    sails_about(&mut world, new);
+    world.run_for(secs(16));
+    assert_eq!(world.status(new).contacts, peers);
 }
 
 #[test]
@@ -292,6 +398,60 @@ fn a_banned_visitor_is_out_at_every_door() {
     assert!(matches!(world.status(again).admission, protocol::Admission::Banned { .. }));
 }
 
+/// The doors of these stories never send a visitor on, as one with altered code would not.
+#[test]
+#[should_panic(expected = "known issue 956")]
+fn a_door_with_altered_code_cannot_act_for_its_visitors_once_its_owner_is_banned() {
+    let mut world = world(2);
+    let cy = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, cy);
+    let change = Some(protocol::Moderation::Ban { players: vec![world.id(DOORS[0])], seconds: None });
+    let listed = |reply| matches!(reply, Reply::Bans { .. }).then_some(());
+    world.ask(ADA, |tag| Request::Moderate { tag, change: change.clone(), nonce: None }, listed).unwrap();
+    world.run_for(secs(30));
+    assert!(world.status(DOORS[0]).admission.is_turned_away(), "the scene is not set");
+    let outcome = outcome_of(&mut world, cy, Request::act(ActionId(90), say("forged"), false));
+    assert!(!matches!(outcome, Outcome::Saved { .. }), "known issue 956: the banned door has acted for its visitor");
+}
+
+/// The first door founds a successor, and of the others only Bo comes back. Returns Bo.
+fn a_door_has_founded_a_successor(has_udp: bool) -> (Loopback, usize) {
+    let (mut world, bo) = (world(4), 5);
+    let everybody = world.everybody();
+    world.kill(&everybody);
+    world.refound(DOORS[0], &everybody).unwrap();
+    world.set_udp(bo, has_udp);
+    world.start(&[bo]);
+    (world, bo)
+}
+
+/// Bug 950.
+#[test]
+fn a_friend_who_has_heard_of_a_successor_soon_takes_its_founder_for_gone_though_she_runs_a_door() {
+    for has_udp in [true, false] {
+        let (mut world, bo) = a_door_has_founded_a_successor(has_udp);
+        let mut seconds_up = 0;
+        for _ in 0..90 {
+            world.run_for(secs(1));
+            let status = world.status(bo);
+            let is_up = status.through_door.is_some() || status.hosted.iter().any(|it| it.voters_up > 1);
+            seconds_up += usize::from(!status.successors.is_empty() && is_up);
+        }
+        assert!(!world.status(bo).successors.is_empty() && seconds_up <= 6, "up for {seconds_up} s, UDP: {has_udp}");
+    }
+}
+
+/// Bug 1050.
+#[test]
+fn a_friend_without_udp_follows_a_door_to_its_successor_and_plays_there() {
+    let (mut world, bo) = a_door_has_founded_a_successor(false);
+    assert!(world.folder(bo).invite.iter().all(|invite| invite.doors.is_empty()), "the scene is not set");
+    world.follow(bo).unwrap();
+    world.run_for(secs(20));
+    assert_eq!(world.door_of(bo), Some(DOORS[0]));
+    time_to_play(&mut world, bo);
+}
+
 fn three_doors_fail_in_turn(model_quic: bool) -> judge::Report {
     let event = |at, kind| {
         format!("[[event]]\nat = '{at}s'\nkind = '{kind}'\nwho = {{ of = 'doors', count = 1 }}\nfor = '10s'\n")
@@ -323,10 +483,9 @@ fn the_promises_hold_for_visitors_and_the_blocked_while_doors_crash_pause_and_ar
 }
 
 #[test]
-#[should_panic(expected = "known issue 760: a visitor takes over five seconds to go on")]
 fn every_visitor_of_a_door_that_also_carried_hosts_goes_on_within_five_seconds() {
     let report = three_doors_fail_in_turn(false);
     check_the_promises(&report);
     let longest = report.figure("door_switch_ms.max").unwrap_or(f64::INFINITY);
-    assert!(longest < 5000.0, "known issue 760: a visitor takes over five seconds to go on: {longest} ms");
+    assert!(longest < 5000.0, "{longest} ms");
 }

@@ -127,6 +127,29 @@ fn a_flood_of_expulsions_fills_no_uplink_or_disk_and_holds_up_no_true_one() {
 }
 
 #[test]
+fn an_expulsion_that_would_undo_one_of_its_signers_own_is_refused_and_another_signers_is_not() {
+    let mut sim = Sim::story("peers.online = 10\nworld.cells_per_peer = 0.1");
+    let (inviter, first, last) = (PeerNo(3), PeerNo(8), PeerNo(9));
+    let guest = sim.join(inviter);
+    sim.gets_through(20, guest);
+    let first = expel(&mut sim, FOUNDER, first);
+    for packet in spam(&sim, FOUNDER, 0, 1023) {
+        sim.inject(inviter, FOUNDER, packet);
+        sim.run_for(secs(1) / 10);
+    }
+    sim.run_for(secs(60));
+
+    let last = sim.lineage(last).unwrap();
+    let (maker, invite) = (last.inviter().unwrap().peer(), last.branch().unwrap());
+    let reply = sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest: Some(last.peer()) });
+    assert!(matches!(&reply, Reply::Error { message, .. } if message.contains("keeps no more")), "{reply:?}");
+    assert!(knows(&sim, FOUNDER, &first) && !knows(&sim, FOUNDER, &last));
+
+    let guest = expel(&mut sim, inviter, guest);
+    sim.within(10, "the founder has heard", |sim| knows(sim, FOUNDER, &guest));
+}
+
+#[test]
 fn a_player_who_looked_before_the_news_came_is_still_told_that_it_is_expelled() {
     let mut sim = crate::small_worlds::world_of(2);
     let guest = PeerNo(1);

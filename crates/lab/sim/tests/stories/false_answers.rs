@@ -53,9 +53,9 @@ fn so_it_does_if_its_avatar_has_stayed_where_it_was() {
 }
 
 /// The liar speaks while the cell is silent. It also names itself as the coordinator of the `wrong` cell, in a huge epoch.
-fn finds_its_way_back_from(wrong: impl Fn(CellId) -> CellId) -> bool {
+fn finds_its_way_back_from(wrong: impl Fn(CellId) -> CellId, nth_voter: usize) -> bool {
     let (mut sim, player, cell, coordinator) = at_play();
-    let liar = sim.majority_of(cell, &[player, coordinator])[0];
+    let liar = sim.majority_of(cell, &[player, coordinator])[nth_voter];
     let home = peer::genesis::home_of(sim.population().world(), sim.id(player));
     let cut = sim.estrange(&[player, coordinator]);
     sim.pause(coordinator);
@@ -75,7 +75,7 @@ fn a_player_who_is_sent_after_its_avatar_to_the_wrong_cell_finds_its_way_back() 
     let (sim, player, own, _) = at_play();
     let home = peer::genesis::home_of(sim.population().world(), sim.id(player));
     for wrong in (0..8).map(CellId).filter(|cell| ![own, home].contains(cell)) {
-        assert!(finds_its_way_back_from(|_| wrong), "from cell {wrong}");
+        assert!(finds_its_way_back_from(|_| wrong, 0), "from cell {wrong}");
     }
 }
 
@@ -83,8 +83,11 @@ fn a_player_who_is_sent_after_its_avatar_to_the_wrong_cell_finds_its_way_back() 
 #[should_panic(expected = "known issue K62: its route is diverted")]
 fn so_it_does_if_that_is_its_home_or_its_own_cell_and_the_liar_votes_there_too() {
     let (_, _, own, _) = at_play();
-    let found = [finds_its_way_back_from(|home| home), finds_its_way_back_from(|_| own)];
-    assert!(found == [true; 2], "known issue K62: its route is diverted");
+    // The lie must come before the true successor's call, and not every voter's does.
+    for liar in 0..5 {
+        let found = [finds_its_way_back_from(|home| home, liar), finds_its_way_back_from(|_| own, liar)];
+        assert!(found == [true; 2], "known issue K62: its route is diverted");
+    }
 }
 
 #[test]

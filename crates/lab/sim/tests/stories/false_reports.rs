@@ -61,7 +61,13 @@ fn nor_is_one_with_an_entry_that_was_never_proposed() {
     let (mut sim, friend, cell, liar) = at_play();
     sim.have_lie(liar, &[ForgeCopy]);
     assert!(!takes_a_copy(&mut sim, friend, cell), "a false copy is taken");
-    let (forged, confirmed) = copy_of(&mut sim, friend, cell);
+    let (mut forged, mut confirmed) = copy_of(&mut sim, friend, cell);
+    // If a true entry takes the false one's place between the two questions, no host agrees with any of the copy.
+    if confirmed.is_none() {
+        let end = forged.end();
+        (forged, confirmed) = copy_of(&mut sim, friend, cell);
+        assert!(forged.end() > end, "all of it is refused though the log has not moved");
+    }
     assert_eq!(confirmed.map(|it| it.end().0 + 1), Some(forged.end().0), "what is true of it is not kept");
 }
 

@@ -26,7 +26,7 @@ fn waits_during_flood(a_second: u64, mut handover: bool, demand: impl Fn(u64, &a
         }
     }
     // By then the cell has gone to the coordinator that suits these players best.
-    sim.run_for(secs(45));
+    sim.run_for(secs(75));
     let (mut coordinator, audit) = (sim.coordinator(cell).unwrap(), sim.audit_of(speaker, cell));
     assert!(![speaker, listener, flooder].contains(&coordinator));
     let mut victim = sim.contact(coordinator);

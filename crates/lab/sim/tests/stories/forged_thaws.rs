@@ -75,7 +75,10 @@ fn nor_while_its_group_is_frozen() {
     let majority = sim.majority_of(cell, &[liar]);
     kill(&mut sim, &majority);
     pass_for_the_group(&mut sim, cell, [liar, others[0], others[1]]);
-    assert!(!gets_a_successor(&mut sim), "known issue K51: a promised log names its own voters");
+    sim.within(10, "the cell freezes", |sim| !runs(sim, cell));
+    // Its majority is dead, so whatever runs is a successor. The custodian may take a minute more to see all founders awake.
+    let has_successor = sim.run_until(secs(60), |sim| runs(sim, cell) || sim.has_taken(Rare::Thawed, Time(0)));
+    assert!(!has_successor, "known issue K51: a promised log names its own voters");
 }
 
 #[test]

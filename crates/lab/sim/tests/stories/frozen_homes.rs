@@ -63,7 +63,6 @@ fn so_does_one_whose_last_island_froze_before_it_had_told_her_home() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 346: only her home knows where her avatar is")]
 fn so_does_one_of_whose_home_no_host_runs() {
     let (mut sim, ada) = (Sim::story("peers.online = 40\nworld.cells_per_peer = 0.5\nworld.cell_kb = 10"), PeerNo(7));
     let hosts = sim.voters(home_of(sim.population().world(), sim.id(ada)));
@@ -79,5 +78,5 @@ fn so_does_one_of_whose_home_no_host_runs() {
     sim.restart(ada);
     sim.run_for(secs(20));
     assert!(islands[..2].iter().all(|&it| !sim.judge().is_frozen(it)), "the scene is not set");
-    assert!(is_saved(sim.say(ada, "ashore")), "known issue 346: only her home knows where her avatar is");
+    assert!(is_saved(sim.say(ada, "ashore")), "only her home knows where her avatar is");
 }

@@ -126,8 +126,7 @@ fn the_cell_does_not_wait_for_such_a_leaver_whether_it_is_killed_or_its_goodbye_
 }
 
 #[test]
-#[should_panic(expected = "known issue 550")]
-fn nor_for_one_whose_coordinator_dies_just_as_its_demotion_is_logged() {
+fn no_cell_waits_for_a_leaver_whose_coordinator_dies_just_as_its_demotion_is_logged() {
     let freezes = |&(delay_ms, follower): &(u64, usize)| {
         let mut sim = friends(3, delay_ms);
         let dead = sim.coordinator(CELL).unwrap();
@@ -142,5 +141,5 @@ fn nor_for_one_whose_coordinator_dies_just_as_its_demotion_is_logged() {
         freezes
     };
     let cases = [10, 25, 50, 100].into_iter().flat_map(|delay_ms| [(delay_ms, 0), (delay_ms, 1)]);
-    assert_eq!(Vec::from_iter(cases.filter(freezes)), [], "known issue 550: the cell waits for the leaver");
+    assert_eq!(Vec::from_iter(cases.filter(freezes)), [], "the cell waits for the leaver");
 }

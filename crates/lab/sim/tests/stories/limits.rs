@@ -80,6 +80,36 @@ fn a_peer_that_found_a_cell_too_big_takes_a_seat_in_it_once_it_has_the_room() {
     sim.assert_promises_kept();
 }
 
+/// The world's only cell takes two thirds of the peer's room. So its chunks fit once, and not twice.
+fn comes_back_with_chunks_and_no_log(sim: &mut Sim, peer: PeerNo, away_s: u64) {
+    let chunk_bytes = sim.status(peer).chunk_bytes;
+    sim.crash(peer, DiskFate::UnsyncedLost);
+    sim.lose_log(peer);
+    sim.run_for(secs(away_s));
+    sim.rejoin(peer, sim.all_but(&[peer])[0]);
+    sim.limit(peer, disk(chunk_bytes * 3 / 2));
+    assert_eq!(sim.status(peer).chunk_bytes, chunk_bytes);
+}
+
+#[test]
+fn one_of_two_voters_that_has_lost_its_log_counts_its_chunks_once_and_takes_its_seat_back() {
+    let mut sim =
+        Sim::story("peers.online = 2\npeers.always_on = 2\nworld.cells_per_peer = 0.5\nworld.cell_kb = 20000");
+    comes_back_with_chunks_and_no_log(&mut sim, PeerNo(1), 10);
+    assert!(sim.judge().is_frozen(CellId(0)));
+    sim.within(120, "the cell runs again", |sim| !sim.judge().is_frozen(CellId(0)));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn so_does_one_whose_group_has_gone_on_without_it() {
+    let mut sim = Sim::story("peers.online = 5\nworld.cells_per_peer = 0.2\nworld.cell_kb = 20000");
+    comes_back_with_chunks_and_no_log(&mut sim, PeerNo(1), 30);
+    assert_eq!(seats(&sim, PeerNo(1)), 0);
+    sim.within(120, "it has a seat", |sim| seats(sim, PeerNo(1)) == 1);
+    sim.assert_promises_kept();
+}
+
 #[test]
 fn a_peer_that_nobody_can_replace_refuses_bulk_at_its_limit_but_nothing_else_and_collects_old_murals() {
     let (mut sim, peer) = (Sim::story("peers.online = 1\nworld.cells_per_peer = 1"), PeerNo(0));

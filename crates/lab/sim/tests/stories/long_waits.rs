@@ -1,10 +1,12 @@
 //! Waits that end, but later than a player would expect.
 
+use api::{Outcome, Refusal, Reply};
 use driftmoor_sim::Sim;
+use peer::Note;
 use rules::Action;
 use stage::scenario::{Direction, DiskFate, Nat};
 use stage::{FOUNDER, PeerNo};
-use wire::CellId;
+use wire::{CellId, Time};
 
 use crate::custodians::{kill, restart, runs, world};
 use crate::doubted_entries::drop_where;
@@ -158,4 +160,53 @@ fn friends_on_thin_lines_all_sail_to_new_islands_at_once() {
     let friends = sim.all_but(&[]);
     let arrived = saved(&mut sim, 20, &friends, |friend| Action::Sail { cell: CellId((friend.0 + 1) * 7919) });
     assert_eq!(arrived, friends.len(), "known issue K83: first sails are refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue 724")]
+fn with_round_trips_of_600_ms_every_cell_has_its_first_coordinator_within_ten_seconds() {
+    for seed in 2..=5 {
+        let mut sim = Sim::story(&format!("seed = {seed}\npeers.online = 10\nnetwork.last_mile_ms = [150, 150]"));
+        sim.run_for(secs(20));
+        let notes = sim.notes();
+        for cell in (0..sim.population().world().cells).map(CellId) {
+            let first = notes.iter().find(|(.., note)| matches!(note, Note::Elected { cell: of, .. } if *of == cell));
+            let took = first.expect("every cell has elected").0 - Time(0);
+            assert!(took < secs(10), "known issue 724: on seed {seed}, cell {cell} took {took:.1?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 771")]
+fn nobody_is_told_no_majority_while_repairs_fill_the_lines_and_some_forwarders_sag() {
+    let lines = "peers.queue_ms = 500\npeers.uplink_mbit = [[1.0, 3.0]]";
+    let routers = "peers.nat = [[0.25, 'open'], [0.5, 'cone'], [0.25, 'symmetric']]";
+    let play = "players.actions_per_s = 0.5\nplayers.mix = { say = 0.7, cross = 0.3 }";
+    let shape = "peers.online = 16\nworld.cells_per_peer = 4\nworld.cell_kb = 2000";
+    for seed in [1, 3, 4] {
+        let mut sim = Sim::story(&format!("seed = {seed}\n{shape}\n{lines}\n{routers}\n{play}"));
+        sim.run_for(secs(20));
+        let (open, players) = (behind(&sim, Nat::Open), behind(&sim, Nat::Symmetric));
+        assert!(open.len() > 2, "the scene is not set");
+        for &peer in &behind(&sim, Nat::Cone)[..2] {
+            sim.crash(peer, DiskFate::Kept);
+            sim.run_for(secs(3));
+        }
+        sim.run_for(secs(5));
+        for &peer in &open[..2] {
+            sim.condition(peer, |line| line.uplink_mbit = 0.5);
+        }
+        // Whatever the deaths have held up has ended by then.
+        let since = sim.now() + secs(10);
+        let no_majority = Outcome::Refused { why: Refusal::NoMajority };
+        let refuses = |reply: &Reply| matches!(reply, Reply::Outcome { outcome, .. } if *outcome == no_majority);
+        for _ in 0..40 {
+            sim.run_for(secs(1));
+            let cells = 0..sim.population().world().cells;
+            assert!(!cells.map(CellId).any(|cell| sim.judge().is_frozen(cell)), "the scene is not set");
+            let refused = players.iter().find(|&&player| sim.was_told(player, since, refuses));
+            assert_eq!(refused, None, "known issue 771: on seed {seed}, a player is refused");
+        }
+    }
 }

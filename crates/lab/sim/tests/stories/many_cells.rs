@@ -179,26 +179,36 @@ fn so_do_seven_who_quit_together() {
     all_but_one_quit(8, 216, 2.0);
 }
 
+/// How many cells wait for five leavers, if the one who stays had time for only so many datagrams. It uses 39 at rest.
+fn left_waiting_by_a_busy_stayer(datagrams_per_s: u32, seconds_apart: u64) -> usize {
+    let (mut sim, stayer) = (uneven(6, 216, 1.0), PeerNo(0));
+    let leavers = sim.all_but(&[stayer]);
+    sim.starve(stayer, datagrams_per_s);
+    sim.run_for(secs(10));
+    sim.gets_through(5, stayer);
+    for &leaver in &leavers {
+        sim.obey(Order::Terminate(leaver));
+        sim.run_for(secs(seconds_apart));
+    }
+    sim.within(400, "all have gone", |sim| leavers.iter().all(|&peer| !sim.is_running(peer)));
+    sim.starve(stayer, u32::MAX);
+    sim.run_for(secs(60));
+    unsettled(&sim, &[stayer])
+}
+
 #[test]
 fn so_do_friends_who_quit_together_while_its_machine_is_busy() {
-    let left_waiting = |seconds_apart| {
-        let (mut sim, stayer) = (uneven(6, 216, 1.0), PeerNo(0));
-        let leavers = sim.all_but(&[stayer]);
-        // Nearly four times what it uses at rest.
-        sim.starve(stayer, 150);
-        sim.run_for(secs(10));
-        sim.gets_through(5, stayer);
-        for &leaver in &leavers {
-            sim.obey(Order::Terminate(leaver));
-            sim.run_for(secs(seconds_apart));
-        }
-        sim.within(400, "all have gone", |sim| leavers.iter().all(|&peer| !sim.is_running(peer)));
-        sim.starve(stayer, u32::MAX);
-        sim.run_for(secs(60));
-        unsettled(&sim, &[stayer])
-    };
-    assert_eq!(left_waiting(5), 0, "the scene is not set");
-    assert_eq!(left_waiting(0), 0, "cells wait for the leavers");
+    assert_eq!(left_waiting_by_a_busy_stayer(150, 5), 0, "the scene is not set");
+    assert_eq!(left_waiting_by_a_busy_stayer(150, 0), 0, "cells wait for the leavers");
+}
+
+#[test]
+#[should_panic(expected = "known issue 483")]
+fn so_they_do_while_its_machine_is_busier_still() {
+    for datagrams_per_s in [70, 80, 90, 100] {
+        let left = left_waiting_by_a_busy_stayer(datagrams_per_s, 0);
+        assert_eq!(left, 0, "known issue 483: at {datagrams_per_s} datagrams a second, cells wait for the leavers");
+    }
 }
 
 fn friends_back_after_a_reboot() -> Sim {
@@ -236,8 +246,7 @@ fn meanwhile_any_cell_that_is_asked_for_saves() {
     sim.assert_promises_kept();
 }
 
-#[test]
-fn when_eleven_come_back_to_a_lone_voter_every_cell_soon_has_three() {
+fn eleven_back_at_a_lone_voter() -> Sim {
     let (mut sim, host) = (uneven(12, 260, 1.5), PeerNo(0));
     let friends = sim.all_but(&[host]);
     for &friend in &friends {
@@ -250,8 +259,23 @@ fn when_eleven_come_back_to_a_lone_voter_every_cell_soon_has_three() {
         sim.restart(friend);
         sim.run_for(Duration::from_millis(300));
     }
-    sim.within(5, "all are in play", |sim| sim.peers().all(|player| sim.is_in_play(player)));
+    sim
+}
+
+fn all_are_in_play(sim: &Sim) -> bool {
+    sim.peers().all(|player| sim.is_in_play(player))
+}
+
+#[test]
+fn eleven_who_come_back_to_a_lone_voter_play_within_five_seconds() {
+    assert!(eleven_back_at_a_lone_voter().run_until(secs(5), |sim| all_are_in_play(sim)), "friends wait");
+}
+
+#[test]
+fn when_eleven_come_back_to_a_lone_voter_every_cell_soon_has_three() {
+    let (mut sim, host) = (eleven_back_at_a_lone_voter(), PeerNo(0));
     let began = sim.now();
+    sim.within(5, "all are in play", |sim| all_are_in_play(sim));
     while let Some(short) = sim.peer(host).unwrap().status().hosted.iter().rfind(|it| it.voters.len() < 3) {
         assert!(sim.now() - began < secs(90), "cell {} is short of voters", short.cell);
         commits_within(&mut sim, 5, host, short.cell);

@@ -57,8 +57,10 @@ fn so_does_a_crowd_on_poor_lines() {
 #[test]
 #[should_panic(expected = "known issue 734")]
 fn so_does_a_crowd_on_shared_lines_while_nobody_uploads() {
-    let ms = figure(SHARED_LINE, CROWD, "bystander_seen_ms.p99");
-    assert!(ms <= 300.0, "known issue 734: {ms} ms");
+    for seed in 1..=4 {
+        let ms = figure(SHARED_LINE, &format!("seed = {seed}\n{CROWD}"), "bystander_seen_ms.p99");
+        assert!(ms <= 300.0, "known issue 734: {ms} ms on seed {seed}");
+    }
 }
 
 #[test]

@@ -14,17 +14,22 @@ fn finds_the_others(count: usize, at_once: usize, after_ms: u32) {
         sim.gets_through(10, newcomer);
     }
     sim.run_for(secs(60));
-    let mut peers = sim.copy_to_loopback(&Vec::from_iter(sim.peers()));
-    let mut others = peers.everybody();
-    peers.start(&others);
-    peers.run_for(secs(20));
-    let player = others.remove(others.iter().position(|&peer| peers.status(peer).hosted.is_empty()).unwrap());
-    for movers in others.chunks(at_once) {
-        peers.run_for(secs(5));
-        peers.restart_elsewhere(movers);
-    }
-    peers.run_for(secs(1) * after_ms / 1000);
-    assert!(peers.status(player).hosted.is_empty(), "the scene is not set");
+    // The player must host nothing, and a repair may recruit it while the others move.
+    let scene = |nth: usize| {
+        let mut peers = sim.copy_to_loopback(&Vec::from_iter(sim.peers()));
+        let mut others = peers.everybody();
+        peers.start(&others);
+        peers.run_for(secs(20));
+        let player = *others.iter().filter(|&&peer| peers.status(peer).hosted.is_empty()).nth(nth)?;
+        others.retain(|&peer| peer != player);
+        for movers in others.chunks(at_once) {
+            peers.run_for(secs(5));
+            peers.restart_elsewhere(movers);
+        }
+        peers.run_for(secs(1) * after_ms / 1000);
+        peers.status(player).hosted.is_empty().then_some((peers, player))
+    };
+    let (mut peers, player) = (0..3).find_map(scene).expect("the scene is not set");
     peers.restart_elsewhere(&[player]);
     peers.save(player, Action::Say { text: "found you".into() }).unwrap();
 }

@@ -28,10 +28,13 @@ fn it_gives_a_made_up_key_no_vote_before_the_others_yield() {
 #[should_panic(expected = "known issue 532")]
 fn one_of_three_locks_nobody_out_for_longer_than_it_lies() {
     let mut sim = Sim::story("peers.online = 3\nworld.cells_per_peer = 0.3");
-    sim.run_for(secs(25));
+    // The first coordinator may hand over to a better one.
+    sim.run_for(secs(60));
     let liar = sim.coordinator(CELL).unwrap();
     sim.have_lie(liar, &[ForgeLogin, LogObsolete]);
     sim.run_for(secs(30));
+    let is_told = |(.., note): &(_, _, peer::Note)| matches!(note, peer::Note::Lied { lie: LogObsolete, .. });
+    assert!(sim.notes().iter().any(is_told), "the scene is not set");
     sim.have_lie(liar, &[]);
     let friends = sim.all_but(&[liar]);
     for &friend in &friends {

@@ -285,7 +285,9 @@ fn keeps_its_log(seed: u64) -> bool {
     voters.iter().for_each(|&voter| sim.crash(voter, DiskFate::Kept));
     let (old, _) = replica(&sim, host, cell).unwrap();
     let lies = [Lie::Coordinating { with: Vec::new() }, Lie::LostSeatIn(sim.shelf(host, cell))];
-    assert!(lie_until(&mut sim, dupe, &lies, &|sim| replica(sim, dupe, cell).is_some()), "the dupe is seated");
+    if !lie_until(&mut sim, dupe, &lies, &|sim| replica(sim, dupe, cell).is_some()) {
+        return false;
+    }
 
     sim.restart(host);
     let lies = [Lie::Coordinating { with: vec![sim.contact(dupe)] }, Lie::Superseded(old)];

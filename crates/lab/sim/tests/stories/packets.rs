@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use api::Reply;
 use driftmoor_sim::{Sim, Verdict};
 use rules::Action;
 use stage::PeerNo;
 use wire::{CellId, Lane};
 
+use crate::short_cuts::is;
 use crate::telling::{Telling, secs};
 
 /// The first bytes of those frames.
@@ -65,7 +67,7 @@ fn talk(sim: &mut Sim, player: PeerNo, lines: u64) {
 }
 
 #[test]
-fn ticks_and_renewals_ask_for_no_acknowledgment_and_events_do() {
+fn ticks_and_renewals_ask_for_no_acknowledgment() {
     let (mut sim, guest, _) = lone_guest();
     let lanes =
         |heard: &[(String, Lane, bool)], kind| Vec::from_iter(heard.iter().filter(|it| it.0 == kind).map(|it| it.1));
@@ -77,8 +79,33 @@ fn ticks_and_renewals_ask_for_no_acknowledgment_and_events_do() {
         let spared = lanes.iter().filter(|lane| **lane == Lane::Probe).count();
         assert!(spared >= 4 && lanes.len() == spared && all.len() - spared <= 2, "{kind}: {all:?}");
     }
-    let busy = overhear(&mut sim, guest, |sim| talk(sim, guest, 5));
-    assert_eq!(lanes(&busy, "FeedTalk Batch").iter().filter(|lane| **lane == Lane::Prompt).count(), 5);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_drafted_batch_asks_for_no_acknowledgment_and_is_asked_for_if_it_is_lost_with_the_draft_or_the_receipts() {
+    let (mut sim, guest, _) = lone_guest();
+    talk(&mut sim, guest, 10);
+    let busy = overhear(&mut sim, guest, |sim| talk(sim, guest, 10));
+    // The voters' words go beside each batch that has events, and with the same care.
+    let words = Vec::from_iter(busy.iter().filter(|it| it.0 == "WordTalk Joint"));
+    assert!(words.len() == 10 && words.iter().all(|&&(_, lane, is_probed)| lane == Lane::Probe || is_probed));
+    let count = |kind| busy.iter().filter(|it| it.0 == kind).count();
+    assert!(count("FeedTalk Subscribe") <= count("FeedTalk Assign"), "it has asked for a batch in vain");
+    for lost in ["FeedTalk Draft", "FeedTalk Receipt"] {
+        sim.intercept(move |_, _, to, packet| {
+            let is_lost = is(packet, lost) || is(packet, "FeedTalk Batch") && packet.lane == Lane::Probe;
+            if to == guest && is_lost { Verdict::Drop } else { Verdict::Pass }
+        });
+        let since = sim.now();
+        sim.send(guest, Action::Say { text: "again".into() });
+        sim.run_for(Duration::from_millis(150) + 3 * ROUND_TRIP);
+        let is_action =
+            |it: &Reply| matches!(it, Reply::Events { events, .. } if events.iter().any(|it| it.action.is_some()));
+        assert!(sim.was_told(guest, since, is_action), "without {lost}");
+        sim.intercept(|_, _, _, _| Verdict::Pass);
+        talk(&mut sim, guest, 10);
+    }
     sim.assert_promises_kept();
 }
 

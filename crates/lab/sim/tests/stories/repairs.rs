@@ -1,10 +1,13 @@
 //! More to repair than the uplinks can carry at once.
 
-use driftmoor_sim::Sim;
-use peer::Limits;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use driftmoor_sim::{Sim, Verdict};
+use peer::{Limits, Rare};
 use rules::Action;
-use stage::PeerNo;
 use stage::scenario::DiskFate;
+use stage::{Order, PeerNo};
 use wire::{CellId, Data};
 
 use crate::telling::{Telling, is_saved, secs};
@@ -40,8 +43,19 @@ fn cells_that_are_short_of_several_voters_are_repaired_ahead_of_the_backlog() {
 
 #[test]
 fn a_peer_that_returns_in_a_backlog_takes_its_seats_back_without_copying_them() {
+    return_in_a_backlog("");
+}
+
+/// Known issue 1040.
+#[test]
+#[should_panic(expected = "it has two thirds of them again")]
+fn so_does_one_whose_seats_have_been_promised_to_others() {
+    return_in_a_backlog("seed = 2");
+}
+
+fn return_in_a_backlog(keys: &str) {
     let world = "peers.online = 20\nworld.cells_per_peer = 25\nworld.cell_kb = 2000\npeers.uplink_mbit = [[1, 1.5]]";
-    let mut sim = Sim::story(world);
+    let mut sim = Sim::story(&format!("{keys}\n{world}"));
     let cells = Vec::from_iter((0..sim.population().world().cells).map(CellId));
     let returner = PeerNo(1);
     let seats = |sim: &Sim| cells.iter().filter(|cell| sim.voters(**cell).contains(&returner)).count();
@@ -91,6 +105,62 @@ fn a_peer_whose_fellows_have_all_gone_finds_out_within_70_seconds_that_each_of_i
         sim.peer(bo).is_some_and(|it| it.status().hosted.iter().all(|hosted| hosted.voters.len() == 9))
     });
     sim.assert_promises_kept();
+}
+
+/// Forty peers with small cells.
+fn town(keys: &str) -> (Sim, Vec<CellId>) {
+    let mut sim = Sim::story(&format!("peers.online = 40\nworld.cells_per_peer = 5\nworld.cell_kb = 10\n{keys}"));
+    sim.run_for(secs(25));
+    let cells = Vec::from_iter((0..sim.population().world().cells).map(CellId));
+    (sim, cells)
+}
+
+fn are_whole_without(sim: &Sim, cells: &[CellId], gone: &[PeerNo]) -> bool {
+    cells.iter().all(|&cell| sim.voters(cell).iter().filter(|it| !gone.contains(it)).count() >= 9)
+}
+
+/// Bug 880: the acknowledgment of a snapshot was sent only once.
+#[test]
+fn no_repair_waits_long_for_a_lost_packet() {
+    let (mut sim, cells) = town("network.loss = 0.02");
+    let dead = [3, 13, 23].map(PeerNo);
+    for (nth, &peer) in dead.iter().enumerate() {
+        sim.crash(peer, DiskFate::Kept);
+        sim.within(7, "all groups are whole", |sim| are_whole_without(sim, &cells, &dead[..=nth]));
+    }
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_leaver_learns_of_its_removal_without_asking_around() {
+    let (mut sim, cells) = town("");
+    let (leaver, began) = (PeerNo(3), sim.now());
+    sim.obey(Order::Terminate(leaver));
+    let has_erased = |sim: &mut Sim| sim.peer(leaver).is_some_and(|it| it.status().hosted.len() < 5);
+    sim.within(2, "it has erased its replicas", has_erased);
+    sim.within(10, "all groups are whole", |sim| are_whole_without(sim, &cells, &[leaver]));
+    assert!(!sim.has_taken(Rare::RemovedMemberReturned, began));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_repair_takes_eight_appends_to_each_voter() {
+    let (mut sim, cells) = town("");
+    let (dead, appends) = (PeerNo(3), Arc::new(Mutex::new(BTreeMap::<_, usize>::new())));
+    let counts = appends.clone();
+    sim.intercept(move |_, _, to, packet| {
+        if let Some(cell) = peer::hostile::appends_to(&packet.head) {
+            *counts.lock().unwrap().entry((cell, to)).or_default() += 1;
+        }
+        Verdict::Pass
+    });
+    sim.crash(dead, DiskFate::Kept);
+    sim.within(10, "all groups are whole", |sim| are_whole_without(sim, &cells, &[dead]));
+    sim.run_for(secs(1));
+    // Two roll calls, four changes, and the news of the two that change votes. A cell with players has more, and so has one that elects.
+    let appends = appends.lock().unwrap();
+    let with = |count| appends.values().filter(|&&it| it == count).count();
+    assert_eq!((6..16).max_by_key(|&count| with(count)), Some(8), "{:?}", Vec::from_iter((0..16).map(with)));
 }
 
 const SQUARE: CellId = CellId(0);
@@ -177,11 +247,13 @@ fn a_cell_that_overruns_each_voter_in_turn_stays_with_one_until_it_has_replaced_
 }
 
 #[test]
-#[should_panic(expected = "known issue 462")]
 fn so_does_one_whose_players_leave_nothing_of_any_line() {
-    let (voters, sim) = voters_of_an_overrun_cell(20.0);
-    sim.assert_promises_kept();
-    assert!(voters >= 9, "known issue 462: still only {voters}");
+    // A single run may be through just in time.
+    for actions_per_s in [20.0, 22.0, 24.0] {
+        let (voters, sim) = voters_of_an_overrun_cell(actions_per_s);
+        sim.assert_promises_kept();
+        assert!(voters >= 9, "still only {voters}");
+    }
 }
 
 /// Says whether a line of the player's is saved within so many seconds. One that is refused is said again.

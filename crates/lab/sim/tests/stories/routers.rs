@@ -308,6 +308,23 @@ fn a_restarted_symmetric_peer_that_has_long_been_alone_soon_reads_of_an_open_new
     }
 }
 
+/// Bug 950. The calls to the absent keep its round open.
+#[test]
+fn a_friend_who_has_heard_of_a_successor_soon_takes_its_founder_for_gone() {
+    let mut sim = Sim::story("peers.online = 9\npeers.nat = [[1.0, 'open']]\nworld.cells_per_peer = 0.2");
+    sim.run_for(secs(30));
+    let mut peers = sim.copy_to_loopback(&Vec::from_iter(sim.peers()));
+    peers.refound(0, &peers.everybody()[1..]).unwrap();
+    peers.start(&[1]);
+    let mut seconds_up = 0;
+    for _ in 0..60 {
+        peers.run_for(secs(1));
+        let status = peers.status(1);
+        seconds_up += usize::from(!status.successors.is_empty() && status.hosted.iter().any(|it| it.voters_up > 1));
+    }
+    assert!(!peers.status(1).successors.is_empty() && seconds_up <= 6, "it was up for {seconds_up} s");
+}
+
 /// Swarm seed 2000910496. Calls to the absent, and to their go-betweens, must leave room for the one who answers.
 #[test]
 fn whichever_friend_is_the_only_one_online_hears_of_a_successor_at_the_first_call() {

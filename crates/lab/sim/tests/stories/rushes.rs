@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use api::{Outcome, Reply};
+use api::{Outcome, Refusal, Reply};
 use driftmoor_sim::Sim;
 use peer::Note;
 use rules::Action;
@@ -55,6 +55,25 @@ fn a_rush_on_hosts_whose_lines_have_sagged_unseen_gets_a_strong_coordinator_and_
         }
         assert_eq!(sim.elections(island, since), 0);
         sim.assert_promises_kept();
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 723")]
+fn nobody_is_refused_in_a_faster_rush_on_thinner_lines() {
+    for seed in 2..=5 {
+        let (mut sim, island) = world(seed, "");
+        let hosts = sim.voters(island);
+        hosts.iter().for_each(|&host| sim.condition(host, |line| line.uplink_mbit = 1.0));
+        let mut sails = Vec::new();
+        for sailor in sim.all_but(&hosts) {
+            sails.push((sailor, sim.send(sailor, Action::Sail { cell: island }), sim.now()));
+            sim.run_for(secs(1) / 80);
+        }
+        sim.within(11, "all have an outcome", |sim| sails.iter().all(|&(of, id, _)| sim.outcome(of, id).is_some()));
+        let unavailable = Outcome::Refused { why: Refusal::DestinationUnavailable };
+        let refused = sails.iter().filter(|&&sail| outcome(&sim, sail).1 == unavailable).count();
+        assert_eq!(refused, 0, "known issue 723: on seed {seed}, sails are refused");
     }
 }
 

@@ -110,29 +110,141 @@ fn a_second_machine_gets_into_a_cell_that_the_first_coordinates() {
     }
 }
 
+/// The first machine dies while it votes alone in some cells, and beside Bo in others. The second then plays for a while.
+fn stand_in(peers: &mut Loopback) {
+    let voters = |peers: &Loopback| Vec::from_iter(peers.status(FIRST).hosted.iter().map(|it| it.voters.len()));
+    peers.kill(&[CY]);
+    while !voters(peers).contains(&1) {
+        peers.run_for(Duration::from_millis(5));
+    }
+    peers.kill(&[FIRST]);
+    peers.start(&[SECOND, CY]);
+    peers.run_for(secs(40));
+    peers.leave(&[SECOND]);
+}
+
+#[track_caller]
+fn assert_none_is_frozen(peers: &Loopback, seed: u64) {
+    let all_run = peers.status(BO).hosted.iter().all(|it| it.coordinator.is_some());
+    assert!(all_run, "known issue 433: the first machine passes for an old copy, with seed {seed}");
+}
+
 #[test]
-#[should_panic(
-    expected = "known issue 433: a seat that the second machine has used puts the first's whole disk in doubt"
-)]
+#[should_panic(expected = "known issue 433: the first machine passes for an old copy")]
 fn nor_does_one_that_stood_in_for_the_first_as_one_of_two_voters() {
-    let voters = |peers: &Loopback, peer| Vec::from_iter(peers.status(peer).hosted.iter().map(|it| it.voters.len()));
-    // The first dies while it votes alone in some cells, and beside Bo in others.
-    let freezes = |seed| {
+    for seed in 1..20 {
         let mut peers = world(seed);
-        peers.kill(&[CY]);
-        while !voters(&peers, FIRST).contains(&1) {
-            peers.run_for(Duration::from_millis(5));
-        }
-        peers.kill(&[FIRST]);
-        peers.start(&[SECOND, CY]);
-        peers.run_for(secs(40));
-        peers.leave(&[SECOND]);
+        stand_in(&mut peers);
         peers.start(&[FIRST]);
         peers.run_for(secs(60));
-        peers.status(BO).hosted.iter().any(|it| it.coordinator.is_none())
+        assert_none_is_frozen(&peers, seed);
+        assert_every_cell_answers(&mut peers);
+        assert_eq!(peers.status(FIRST).restored, None);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 433: the first machine passes for an old copy")]
+fn nor_if_the_first_has_rebooted_and_meets_the_other_voter_only_after_another_restart() {
+    for seed in 1..=8 {
+        let mut peers = world(seed);
+        stand_in(&mut peers);
+        peers.leave(&[BO]);
+        peers.cut_the_power(&[FIRST]);
+        peers.start(&[FIRST]);
+        peers.run_for(secs(20));
+        peers.cut_the_power(&[FIRST]);
+        peers.start(&[FIRST, BO]);
+        peers.run_for(secs(60));
+        assert_none_is_frozen(&peers, seed);
+        assert_every_cell_answers(&mut peers);
+        assert_eq!(peers.status(FIRST).restored, None, "with seed {seed}");
+    }
+}
+
+#[test]
+fn but_a_disk_that_goes_back_to_before_that_is_still_found_to_be_old() {
+    for seed in 1..=4 {
+        let mut peers = world(seed);
+        stand_in(&mut peers);
+        let addr = ([192, 0, 2, 2], 7470).into();
+        let old = Folder { addr, guard: Default::default(), ..peers.folder(FIRST).clone() };
+        peers.start(&[FIRST]);
+        peers.run_for(secs(30));
+        peers.leave(&[CY]);
+        peers.leave(&[BO]);
+        peers.kill(&[FIRST]);
+        peers.add(old);
+        peers.start(&[BO, CY, SECOND + 1]);
+        peers.run_for(secs(60));
+        let status = peers.status(SECOND + 1);
+        assert!(status.restored.is_some() && status.hosted.iter().all(|it| it.coordinator.is_none()), "{status:?}");
+    }
+}
+
+/// No friend sees what the first machine saves once it is back. What the second has left in the logs must not excuse the old disk.
+#[test]
+fn nor_does_such_a_disk_open_a_cell_in_which_the_first_went_on_unseen() {
+    let coordinated = |peers: &Loopback, peer| {
+        let is_own = |coordinator| coordinator == Some(peers.id(peer));
+        Vec::from_iter(peers.status(peer).hosted.iter().filter(|it| is_own(it.coordinator)).map(|it| it.cell))
     };
-    assert!(
-        !(1..20).any(freezes),
-        "known issue 433: a seat that the second machine has used puts the first's whole disk in doubt"
-    );
+    let mut saves = 0;
+    for seed in 1..=4 {
+        let mut peers = world(seed);
+        stand_in(&mut peers);
+        let addr = ([192, 0, 2, 2], 7470).into();
+        let old = Folder { addr, guard: Default::default(), ..peers.folder(FIRST).clone() };
+        peers.kill(&[BO, CY]);
+        peers.start(&[FIRST]);
+        peers.run_for(secs(60));
+        let went_on = coordinated(&peers, FIRST);
+        assert!(!went_on.is_empty(), "the scene is not set");
+        // The player may be in a cell that waits for Bo.
+        saves += usize::from(peers.save(FIRST, Action::Say { text: "unseen".into() }).is_ok());
+        peers.kill(&[FIRST]);
+        peers.add(old);
+        peers.start(&[BO, CY, SECOND + 1]);
+        peers.run_for(secs(60));
+        let hosted = peers.status(SECOND + 1).hosted;
+        let opened = Vec::from_iter(hosted.iter().filter(|it| it.coordinator.is_some()).map(|it| it.cell));
+        assert!(!opened.iter().any(|it| went_on.contains(it)), "with seed {seed}, {opened:?} run from an old disk");
+    }
+    assert!(saves > 0, "the scene is not set");
+}
+
+/// All four come and go, often within the moment in which votes change hands. Then each of Ada's machines runs by itself.
+fn after_comings_and_goings(seed: u64) -> Loopback {
+    let (mut peers, mut dice) = (world(seed), wire::Rng::with_seed(seed));
+    let mut runs = [true, true, true, false];
+    for _ in 0..14 {
+        let peer = dice.usize(..runs.len());
+        match (runs[peer], dice.u8(..3)) {
+            (false, _) => peers.start(&[peer]),
+            (true, 0) => peers.leave(&[peer]),
+            (true, _) => peers.kill(&[peer]),
+        }
+        runs[peer] = !runs[peer];
+        let most_ms = [300, 3_000, 30_000][dice.usize(..3)];
+        peers.run_for(Duration::from_millis(dice.u64(..most_ms)));
+    }
+    peers.kill(&Vec::from_iter([FIRST, SECOND].into_iter().filter(|&it| runs[it])));
+    peers.start(&Vec::from_iter([BO, CY].into_iter().filter(|&it| !runs[it])));
+    for machine in [FIRST, SECOND] {
+        peers.start(&[machine]);
+        peers.run_for(secs(60));
+        peers.leave(&[machine]);
+    }
+    peers.start(&[FIRST]);
+    peers.run_for(secs(60));
+    peers
+}
+
+#[test]
+fn no_cell_stays_frozen_however_two_machines_come_and_go() {
+    let is_frozen = |&seed: &u64| {
+        let hosted = after_comings_and_goings(seed).status(BO).hosted;
+        hosted.iter().any(|it| it.coordinator.is_none())
+    };
+    assert_eq!((1..=40).chain([173, 190]).find(is_frozen), None);
 }

@@ -16,6 +16,11 @@ const NEW: usize = 2;
 
 /// The friend has all the votes. The old machine plays, away from its mailbox, and the new one has only the key.
 fn world() -> Loopback {
+    world_with(true)
+}
+
+/// Unless the friend is always on, the key soon has a vote too.
+fn world_with(is_friend_always_on: bool) -> Loopback {
     let keys = "world.start = 'founded'\npeers.online = 2\nworld.cells_per_peer = 2";
     let mut sim = driftmoor_sim::Sim::of_game(&rules::Driftmoor, keys);
     sim.run_for(secs(20));
@@ -25,6 +30,9 @@ fn world() -> Loopback {
     let new = Folder { records, chunks, guard, ..first.folder(OLD).clone() };
     let mut world = Loopback::new(first.date(), [first.folder(FRIEND).clone(), first.folder(OLD).clone(), new]);
     world.move_house(NEW);
+    if is_friend_always_on {
+        world.set_always_on(FRIEND);
+    }
     world.start(&[FRIEND, OLD]);
     let home = home(&world);
     if world.look(OLD).unwrap().cell == home {
@@ -192,6 +200,41 @@ fn nor_does_one_that_is_held_up_on_its_way_to_a_coordinator_who_never_meets_the_
 }
 
 #[test]
+#[should_panic(expected = "known issue 601: the post has landed after the new login")]
+fn a_post_that_is_held_up_on_its_way_to_another_cell_does_not_land_after_the_new_login() {
+    for online_ms in [50, 40, 60, 30, 70] {
+        let (mut world, keeper) = world_of_many_hosts(14);
+        let (to, friend) = (world.id(OLD), world.id(keeper));
+        let post = |world: &mut Loopback, from, action: Action| {
+            let is_posted = |reply| matches!(reply, Reply::Posted { .. }).then_some(());
+            world.ask(from, |tag| Request::Post { tag, to, action: action.clone(), nonce: None }, is_posted).unwrap();
+        };
+        let has_letter = |world: &mut Loopback| {
+            let friends = |reply| if let Reply::Peek { scene, .. } = reply { Some(scene.friends) } else { None };
+            !world.ask(NEW, |tag| Request::Mailbox { tag, shown: Vec::new() }, friends).unwrap().is_empty()
+        };
+        let letter = Letter { sent: 1, text: "welcome".into(), home: None, festival: None };
+        post(&mut world, keeper, Action::Letter { name: "Ann".into(), letter, nonce: None });
+        // The old machine's next post then needs no second try.
+        post(&mut world, OLD, Action::Forget { friend: to });
+        world.request(OLD, Request::Post { tag: 0, to, action: Action::Forget { friend }, nonce: None });
+        world.run_for(Duration::from_millis(online_ms));
+        let mut had_letter = false;
+        world.delay_datagrams_of(OLD, |world| {
+            world.set_online(OLD, false);
+            world.block(NEW, keeper);
+            world.start(&[NEW]);
+            world.look(NEW).unwrap();
+            had_letter = has_letter(world);
+            world.kill(&[NEW]);
+        });
+        world.run_for(secs(13));
+        world.start(&[NEW]);
+        assert!(!had_letter || has_letter(&mut world), "known issue 601: the post has landed after the new login");
+    }
+}
+
+#[test]
 fn the_old_machines_goodbye_does_not_log_the_new_one_out() {
     // By the last it has heard that it is fenced.
     for online_ms in [0, 50, 100, 150, 200, 300, 400, 600, 800, 1200, 8000] {
@@ -207,11 +250,39 @@ fn the_old_machines_goodbye_does_not_log_the_new_one_out() {
         let since = world.replies(FRIEND).len();
         world.set_online(OLD, true);
         world.run_for(Duration::from_millis(online_ms));
+        assert!(world.status(FRIEND).hosted.iter().all(|it| it.voters.len() == 1), "the scene is not set");
         world.say_goodbye(OLD);
         world.run_for(secs(4));
         for reply in &world.replies(FRIEND)[since..] {
             let Reply::Events { events, .. } = reply else { continue };
             assert!(!events.iter().any(|it| matches!(it.event, Event::Left { .. })), "after {online_ms} ms");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 433: somebody has left play")]
+fn nobody_leaves_play_while_both_machines_run_and_their_key_has_a_vote() {
+    for waited in 0..4 {
+        let mut world = world_with(false);
+        let cell = world.look(OLD).unwrap().cell;
+        if world.look(FRIEND).unwrap().cell != cell {
+            world.save(FRIEND, Action::Sail { cell }).unwrap();
+        }
+        world.run_for(secs(waited));
+        world.set_online(OLD, false);
+        world.start(&[NEW]);
+        world.look(NEW).unwrap();
+        world.save(NEW, Action::Say { text: "I have moved".into() }).unwrap();
+        let since = world.replies(FRIEND).len();
+        world.set_online(OLD, true);
+        world.run_for(secs(8));
+        world.say_goodbye(OLD);
+        world.run_for(secs(4));
+        for reply in &world.replies(FRIEND)[since..] {
+            let Reply::Events { events, .. } = reply else { continue };
+            let has_left = events.iter().any(|it| matches!(it.event, Event::Left { .. }));
+            assert!(!has_left, "known issue 433: somebody has left play");
         }
     }
 }

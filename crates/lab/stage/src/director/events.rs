@@ -65,7 +65,7 @@ impl Director {
             Kind::Order => self.give_order(),
             Kind::Patch => self.give_patch(),
             // These take a client that knows who is who, which only the swarm has.
-            Kind::Moderate | Kind::Amend | Kind::Refound => {}
+            Kind::Moderate | Kind::Amend | Kind::Refound | Kind::Panic => {}
             Kind::Crash { disk, .. } => who.into_iter().for_each(|peer| self.crash(peer, disk, end)),
             Kind::Pause { .. } => who.into_iter().for_each(|peer| self.pause(peer, end)),
             Kind::Partition { direction, links, .. } => {

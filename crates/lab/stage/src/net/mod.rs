@@ -8,6 +8,7 @@ mod cuts;
 mod home_link;
 mod queue;
 mod router;
+pub mod tcp;
 mod upload;
 
 pub use cuts::{Cut, CutId, Cuts, Shape};

@@ -158,6 +158,7 @@ impl Scenario {
             | Kind::Moderate
             | Kind::Amend
             | Kind::Refound
+            | Kind::Panic
             | Kind::Lie { .. }
             | Kind::Crash { .. }
             | Kind::Pause { .. }

@@ -86,6 +86,7 @@ pub enum Kind {
     Moderate,
     Amend,
     Refound,
+    Panic,
     Backup {
         downlink_mbit: f64,
     },
@@ -186,7 +187,8 @@ macro_rules! who_of {
             | Kind::Moderate
             | Kind::Amend
             | Kind::Backup { .. }
-            | Kind::Refound => None,
+            | Kind::Refound
+            | Kind::Panic => None,
             Kind::Logoff { who, .. }
             | Kind::Scatter { who, .. }
             | Kind::Crash { who, .. }
@@ -228,6 +230,7 @@ impl Kind {
             Self::Moderate => "moderate",
             Self::Amend => "amend",
             Self::Refound => "refound",
+            Self::Panic => "panic",
             Self::Backup { .. } => "backup",
         }
     }

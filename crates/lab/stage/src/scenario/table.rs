@@ -105,6 +105,7 @@ impl EventTable {
             "moderate" => Kind::Moderate,
             "amend" => Kind::Amend,
             "refound" => Kind::Refound,
+            "panic" => Kind::Panic,
             "backup" => {
                 Kind::Backup { downlink_mbit: self.downlink_mbit.take().ok_or_else(|| needs("downlink_mbit"))? }
             }
@@ -160,7 +161,8 @@ impl From<Event> for EventTable {
             | Kind::Patch
             | Kind::Moderate
             | Kind::Amend
-            | Kind::Refound => common,
+            | Kind::Refound
+            | Kind::Panic => common,
             Kind::Partition { direction, links, .. } => {
                 Self { direction: Some(direction), links: Some(links), ..common }
             }

@@ -38,12 +38,30 @@ pub enum Twist {
     Backups,
     /// A rush among strangers, as one of the faults strikes.
     Rush,
+    /// The rules panic at some peers, during one of the faults. In a world with long outages, that is while cells thaw.
+    Panics,
+    /// A backup while players sail, friends say goodbye, and in some worlds all reboot or the rules panic.
+    BusyCuts,
 }
 
 impl Twist {
-    pub const ALL: [Self; 11] = {
+    pub const ALL: [Self; 13] = {
         use Twist::*;
-        [Moderation, Sleepers, FarVoter, ManyCells, BusyCell, Races, EarlierRules, Successors, Goodbyes, Backups, Rush]
+        [
+            Moderation,
+            Sleepers,
+            FarVoter,
+            ManyCells,
+            BusyCell,
+            Races,
+            EarlierRules,
+            Successors,
+            Goodbyes,
+            Backups,
+            Rush,
+            Panics,
+            BusyCuts,
+        ]
     };
 
     /// The seed that lays this twist over a `plain` one.
@@ -71,6 +89,8 @@ impl Dice {
             Twist::Goodbyes => self.add_goodbyes(scenario),
             Twist::Backups => self.add_backups(scenario),
             Twist::Rush => self.add_rush(scenario),
+            Twist::Panics => self.add_panics(scenario),
+            Twist::BusyCuts => self.add_busy_cuts(scenario),
         }
         scenario.events.sort_by_key(|event| event.at);
     }
@@ -250,6 +270,37 @@ impl Dice {
         for _ in 0..4 {
             let at = Duration::from_millis(self.0.u64(5_000..scenario.duration.0.as_millis() as u64));
             scenario.events.push(once(at, None, Kind::Refound));
+        }
+    }
+
+    fn add_panics(&mut self, scenario: &mut Scenario) {
+        // Voters begin to promise 15 s into an outage.
+        let is_long = |event: &&Event| event.lasts.is_some_and(|lasts| lasts >= Span::secs(20));
+        let outages = Vec::from_iter(scenario.events.iter().filter(is_long).map(|event| event.at.0));
+        for _ in 0..self.0.u8(1..=2) {
+            let into_it = Duration::from_millis(self.0.u64(5_000..30_000));
+            let at = self.0.choice(&outages).map_or_else(|| self.moment(), |began| *began + into_it);
+            scenario.events.push(once(at.min(scenario.duration.0 - Duration::from_secs(5)), None, Kind::Panic));
+        }
+    }
+
+    fn add_busy_cuts(&mut self, scenario: &mut Scenario) {
+        (scenario.players.actions_per_s, scenario.players.mix.cross) = (2.0, 1.0);
+        scenario.churn.grace = Span(LONGEST_GOODBYE);
+        let some = |share| Who { of: Pool::Peers, cell: None, amount: Amount::Share(share) };
+        for _ in 0..3 {
+            let at = self.moment() + Duration::from_secs(2);
+            scenario.events.push(once(at, None, Kind::Backup { downlink_mbit: 10.0 }));
+            let (kind, lasts) = match self.0.u8(..5) {
+                0 => (Kind::Panic, None),
+                1 => (Kind::Crash { who: some(1.0), disk: DiskFate::UnsyncedLost }, Some(self.span(100..=5_000))),
+                _ => {
+                    let (who, over) = (some(self.one_of(&[0.2, 0.35, 0.5])), self.span(1..=2_000));
+                    (Kind::Logoff { who, over, silent: Some(0.0) }, Some(self.span(3_000..=20_000)))
+                }
+            };
+            let about_then = at + Duration::from_millis(self.0.u64(..3_000)) - Duration::from_millis(1_500);
+            scenario.events.push(once(about_then, lasts, kind));
         }
     }
 

@@ -19,6 +19,7 @@ use crate::blows::Blows;
 use crate::catching_up::Commits;
 use crate::moderation::{Moderators, has_closed_invite, is_put_out, last_action};
 use crate::orders::Signers;
+use crate::panics::Panics;
 use crate::successor::Founders;
 use crate::truth::{self, Watch};
 use crate::waiver::{Excuse, Waiver, cells, serving};
@@ -125,12 +126,14 @@ fn live_through(scenario: &Scenario, planted: Planted) -> (Sim, Waiver, Result<(
     let mut blows = Blows::default();
     let (mut watch, mut moderators) = (Watch::default(), Moderators::of(scenario));
     let (mut signers, mut founders) = (Signers::of(scenario), Founders::of(scenario));
+    let mut panics = Panics::of(scenario);
     let (moment, mut resumed) = (majority::moment(scenario), None);
     blows.play(&mut sim, |sim| {
         watch.glance(sim);
         moderators.act(sim);
         signers.act(sim);
         founders.act(sim);
+        panics.act(sim);
         (sim.now() >= moment).then(|| resumed.get_or_insert_with(|| majority::resumes(sim)));
     });
     let (waiver, recovered) = recover(&mut sim, &blows);

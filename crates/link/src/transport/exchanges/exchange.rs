@@ -49,6 +49,8 @@ pub struct Errand {
     pub is_urgent: bool,
     /// It is not worth a session.
     pub is_spare: bool,
+    /// Its sender asks again, or asks somebody else.
+    pub is_repeated: bool,
 }
 
 struct Unacknowledged {
@@ -116,6 +118,8 @@ pub struct Exchange {
     ahead: BTreeMap<u8, Piece>,
     partial: Vec<u8>,
     owes_answer: bool,
+    /// In which it is answered, if nothing else goes sooner.
+    pub answer_lane: Class,
 }
 
 impl Exchange {
@@ -152,11 +156,17 @@ impl Exchange {
             ahead: BTreeMap::new(),
             partial: Vec::new(),
             owes_answer: false,
+            answer_lane: Class::Event,
         }
     }
 
     pub fn datagrams_sent(&self) -> u16 {
         self.serial
+    }
+
+    /// Whether it goes by way of another than the peer's own rendezvous peer.
+    pub fn has_a_go_between(&self) -> bool {
+        matches!(self.way, Way::Through(via, _) if self.peer.via.is_none_or(|own| own.id != via))
     }
 
     fn is_limited(&self) -> bool {
@@ -190,7 +200,7 @@ impl Exchange {
         self.theirs.is_some() || errand.answer_len.is_some() && errand.head.len() <= LONGEST_PIECE
     }
 
-    /// The lanes in which it has something to send. Answers to datagrams go with the events, as QUIC's do.
+    /// The lanes in which it has something to send.
     pub fn lanes(&self, own: &Introduction) -> impl Iterator<Item = Class> + use<> {
         let goes = |(message, piece): &(&Unacknowledged, Piece)| match self.may_send(&message.errand) {
             true => {
@@ -200,7 +210,7 @@ impl Exchange {
         };
         // Pieces go in order, so all take the lane of the most urgent.
         let class = self.unsent().next().filter(goes).and_then(|_| self.unsent().map(|(it, _)| it.errand.class).min());
-        let lanes = [class, self.spares.first().map(|(it, _)| it.class), self.owes_answer.then_some(Class::Event)];
+        let lanes = [class, self.spares.first().map(|(it, _)| it.class), self.owes_answer.then_some(self.answer_lane)];
         let is_spent = self.serial >= MAX_SERIAL;
         lanes.into_iter().flatten().filter(move |_| !is_spent)
     }
@@ -272,6 +282,11 @@ impl Exchange {
         }
         flight.datagrams.push(datagram);
         flight
+    }
+
+    /// Any echo becomes the true one, which nobody could guess.
+    pub fn forge(&mut self, sender: [u8; 32], contents: Contents) -> Vec<u8> {
+        self.seal(sender, &Contents { echo: contents.echo.and(self.theirs), ..contents }, 0)
     }
 
     fn seal(&mut self, sender: [u8; 32], contents: &Contents, padded: usize) -> Vec<u8> {

@@ -13,8 +13,11 @@
 //!
 //! A hidden peer is reached through its rendezvous peer, which keeps nothing and needs no session with the opener.
 //!
-//! What is not acknowledged is sent once more, and then handed back, to go on a session. So there are no paths to choose here,
+//! What is not acknowledged is sent once more, and then handed back, to go by another way. So there are no paths to choose here,
 //! and no verdicts. A message may then arrive twice. Nor is there forward secrecy. `journal/sessionless.md` has the measurements.
+//!
+//! A peer whose line is full acknowledges late, and handshakes would keep it full. So what can be asked again is not handed back,
+//! unless the fault may be at this end (`journal/signposts.md`).
 
 mod exchange;
 mod format;
@@ -32,6 +35,7 @@ use format::{Envelope, Header, Key};
 use wire::{Bytes, Contact, Map, PeerId, Time};
 
 use super::datagram::{Item, Purpose, SessionId};
+use super::scheduler::time_to_send;
 use super::sending::Parcel;
 use super::tokens::Token;
 use super::{IDLE, Path, SWEEP, Transport, Turn, quic};
@@ -49,7 +53,16 @@ const OPENINGS_CREDIT: Duration = Duration::from_secs(1);
 const LONG: u16 = 4;
 /// When so many that we have opened fail in a row, the fault is on our side: a narrow or blocked path, a key that is only lent, or
 /// congestion. Sessions cope with those, so for a while none is opened.
-const HOPELESS: (u8, Duration) = (8, Duration::from_secs(30));
+const HOPELESS: u8 = 8;
+/// That pause doubles each time. The first is short, since those who were asked may only have been gone or starting.
+const PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
+/// An exchange that was answered this recently shows that our own line carries them.
+const SHOWS_A_WAY: Duration = Duration::from_secs(5);
+/// A peer is in demand once others have opened more than one in so long, for as long as the second figure.
+const IN_DEMAND: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// A late acknowledgment has its sender repeat itself and then dial. So one of about this length goes in the first lane, while
+/// they take no more than one part in so many of the uplink, in bursts of a second's worth.
+const ACKNOWLEDGMENT: (usize, u32, Duration) = (128, 4, Duration::from_secs(1));
 /// A rendezvous peer drops what would wait longer than its sender does.
 const LONGEST_WAIT: Duration = quic::INITIAL_RTT.saturating_mul(2);
 
@@ -62,7 +75,17 @@ pub enum News {
     Question(Contact, Bytes, Asked),
     /// One who has asked has now shown that it is there.
     Proven(Contact),
-    Undelivered(Contact, Errand),
+    Undelivered(Contact, Vec<Errand>, Failure),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Failure {
+    /// Nothing came back by the way that the contact names.
+    Silent,
+    /// Nor did anything through a go-between.
+    Unreachable,
+    /// The peer was reached, so it is slow or gone, or the path is narrow.
+    BrokeOff,
 }
 
 #[derive(Default)]
@@ -72,7 +95,12 @@ pub struct Exchanges {
     current: Map<PeerId, SessionId>,
     timers: BTreeSet<(Time, SessionId)>,
     openings: Bucket,
+    demand: Bucket,
+    acknowledgments: Bucket,
+    /// When one that we have opened was last proven.
+    answered_at: Option<Time>,
     failed_in_a_row: u8,
+    pause: Duration,
     paused_until: Time,
     pub news: Vec<News>,
     pub own: Introduction,
@@ -124,8 +152,37 @@ impl Exchanges {
 
     fn count_failure(&mut self, now: Time) {
         self.failed_in_a_row += 1;
-        if self.failed_in_a_row == HOPELESS.0 {
-            (self.failed_in_a_row, self.paused_until) = (0, now + HOPELESS.1);
+        if self.failed_in_a_row == HOPELESS {
+            if now >= self.paused_until {
+                self.pause = (2 * self.pause).clamp(PAUSE.0, PAUSE.1);
+            }
+            (self.failed_in_a_row, self.paused_until) = (0, now + self.pause);
+        }
+    }
+
+    /// The exchange's deadline has passed.
+    fn time_out(&mut self, now: Time, id: SessionId) {
+        let exchange = self.all.get_mut(&id).expect("an exchange is kept while it has a timer");
+        let mut errands = exchange.time_out();
+        let (peer, count) = (exchange.peer, errands.len());
+        let failure = match exchange.is_proven {
+            true => Failure::BrokeOff,
+            false if exchange.has_a_go_between() => Failure::Unreachable,
+            false => Failure::Silent,
+        };
+        if !exchange.is_opener && self.demand.level(now) >= IN_DEMAND.1 {
+            errands.clear();
+        } else if self.answered_at.is_some_and(|at| exchange.began - at < SHOWS_A_WAY) {
+            errands.retain(|it| !it.is_repeated);
+        }
+        if exchange.has_failed && failure == Failure::Silent {
+            self.count_failure(now);
+        }
+        if !errands.is_empty() {
+            self.news.push(News::Undelivered(peer, errands, failure));
+        } else if count > 0 && self.current.get(&peer.id) == Some(&id) {
+            // The next question opens another.
+            self.current.remove(&peer.id);
         }
     }
 
@@ -156,10 +213,16 @@ impl Transport {
     /// For a message that [prefers an exchange](Self::prefers_an_exchange).
     pub fn send_in_an_exchange(&mut self, now: Time, to: &Contact, errand: Errand) {
         let known = self.exchanges.with(now, to.id).filter(|it| it.is_proven || it.peer.is_same_way(to));
-        match known.map(|it| it.id).or_else(|| self.open_exchange(now, to)) {
+        match known.map(|it| it.id).or_else(|| self.open_exchange(now, to, None)) {
             Some(id) => self.answer_question(now, Asked(id), errand),
-            None => self.exchanges.news.push(News::Undelivered(*to, errand)),
+            None => self.exchanges.news.push(News::Undelivered(*to, vec![errand], Failure::Unreachable)),
         }
+    }
+
+    /// Opens an exchange by way of a peer that has a session with the other, for what follows. Returns whether it could.
+    pub fn exchange_through(&mut self, now: Time, to: &Contact, go_between: Contact) -> bool {
+        let is_another_way = to.via.is_none_or(|via| via.id != go_between.id);
+        is_another_way && self.open_exchange(now, to, Some(go_between)).is_some()
     }
 
     pub fn answer_question(&mut self, now: Time, Asked(id): Asked, errand: Errand) {
@@ -170,14 +233,14 @@ impl Transport {
         self.settle_exchange(now, id);
     }
 
-    fn open_exchange(&mut self, now: Time, to: &Contact) -> Option<SessionId> {
+    fn open_exchange(&mut self, now: Time, to: &Contact, go_between: Option<Contact>) -> Option<SessionId> {
         let (id, to) = (self.credentials.draw_session(), self.orient(*to));
         let key = Key(self.credentials.exchange_key(to.id, id, &self.release)?);
         if self.exchanges.all.contains_key(&id) {
             return None;
         }
-        let (way, trips) = match to.via.filter(|via| via.id != to.id) {
-            Some(via) => (Way::Through(via.id, self.orient(via.contact()).addr), 3),
+        let (way, trips) = match go_between.or(to.via.map(|via| via.contact())).filter(|via| via.id != to.id) {
+            Some(via) => (Way::Through(via.id, self.orient(via).addr), 3),
             None => (Way::Direct(to.addr), 2),
         };
         let (token, guess) = (self.credentials.draw_token(), self.exchanges.usual_round_trip * trips);
@@ -185,6 +248,19 @@ impl Transport {
         self.exchanges.current.insert(to.id, id);
         self.usage.exchanges += 1;
         Some(id)
+    }
+
+    /// For [`hostile`](super::hostile): a datagram with these contents, in the current exchange with a peer or in a new one.
+    pub(super) fn forge_in_an_exchange(
+        &mut self,
+        now: Time,
+        to: &Contact,
+        opens: bool,
+        contents: &[u8],
+    ) -> Option<Vec<u8>> {
+        let id = if opens { self.open_exchange(now, to, None)? } else { *self.exchanges.current.get(&to.id)? };
+        let sender = self.credentials.mask(id, false, self.me.0);
+        Some(self.exchanges.all.get_mut(&id)?.forge(sender, postcard::from_bytes(contents).ok()?))
     }
 
     /// Must follow anything that is done to an exchange.
@@ -207,12 +283,7 @@ impl Transport {
 
     pub(super) fn tick_exchanges(&mut self, now: Time) {
         while let Some(&(_, id)) = self.exchanges.timers.first().filter(|(at, _)| *at <= now) {
-            let exchange = self.exchanges.all.get_mut(&id).expect("an exchange is kept while it has a timer");
-            let (peer, undelivered) = (exchange.peer, exchange.time_out());
-            if exchange.has_failed && !exchange.is_proven {
-                self.exchanges.count_failure(now);
-            }
-            self.exchanges.news.extend(undelivered.into_iter().map(|errand| News::Undelivered(peer, errand)));
+            self.exchanges.time_out(now, id);
             self.settle_exchange(now, id);
         }
     }
@@ -310,6 +381,10 @@ impl Transport {
         let Some((exchange, contents)) = self.exchanges.all.get_mut(&id).zip(contents) else { return };
         let was_proven = exchange.is_proven;
         let messages = exchange.take(now, &header, contents, bytes.len());
+        let (len, parts, burst) = ACKNOWLEDGMENT;
+        let cost = time_to_send(len, self.scheduler.pace.kbit) * parts;
+        let is_prompt = self.exchanges.acknowledgments.admit(now, cost, burst);
+        exchange.answer_lane = if is_prompt { Class::Vote } else { Class::Event };
         let (from, news) = (exchange.peer, &mut self.exchanges.news);
         if exchange.is_proven && !was_proven && !exchange.is_opener {
             self.exchanges.current.insert(from.id, id);
@@ -317,6 +392,7 @@ impl Transport {
         }
         if exchange.is_proven && !was_proven && exchange.is_opener {
             (self.exchanges.failed_in_a_row, self.exchanges.paused_until) = (0, now);
+            (self.exchanges.pause, self.exchanges.answered_at) = (Duration::ZERO, Some(now));
         }
         for head in messages.into_iter().flatten() {
             news.push(if exchange.is_proven {
@@ -348,6 +424,7 @@ impl Transport {
         let (token, guess) = (self.credentials.draw_token(), self.exchanges.usual_round_trip * 3);
         let mut exchange = Exchange::new(now, (id, token, key), Contact::new(peer, addr), came, guess);
         exchange.is_opener = false;
+        self.exchanges.demand.pour(now, IN_DEMAND.0, 2 * IN_DEMAND.1);
         self.exchanges.all.insert(id, Box::new(exchange));
         self.usage.exchanges += 1;
         Some(contents)

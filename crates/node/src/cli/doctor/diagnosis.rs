@@ -308,6 +308,7 @@ mod tests {
             through_door: None,
             dht_answers: None,
             dht_refuses: false,
+            symmetric_routers: Default::default(),
             detours: 0,
             narrow_paths: 0,
             cell: None,
@@ -441,7 +442,8 @@ mod tests {
         findings.push(damage(Path::new("folder"), None, READER));
         findings.push(reach(&well, &[], states[0].addr, READER));
         findings.extend(
-            [NoNetwork, OwnInvite, UdpBlocked, UdpWorks, Unexplained].map(|it| silence(&states[0], it, READER)),
+            [NoNetwork, OwnInvite, UdpBlocked, UdpWorks, Unexplained, Symmetric { port: 1, friends: None }]
+                .map(|it| silence(&states[0], it, READER)),
         );
         for it in &states {
             findings.extend([

@@ -128,6 +128,7 @@ impl Survey {
         let reached = BTreeMap::from_iter(newest.map(|it| (it.id(), (self.eras[&it.id()], it.version))));
         let (shows_a_loss, mut doubled_avatars) = (self.shows_a_loss(), BTreeSet::new());
         let (order, mut unsure_cells) = (self.order().cloned(), BTreeSet::new());
+        let used_up = if shows_a_loss { self.used_up(&outdated) } else { BTreeSet::new() };
         let Self { rules, cells: newest, mut older, mut stored, beyond, forked, .. } = self;
         let Beyond { states: later, time: set_back_by, behind: behind_cells, .. } = beyond;
         let (copied, mut chosen) = (BTreeSet::from_iter(newest.keys().copied()), BTreeMap::new());
@@ -218,7 +219,7 @@ impl Survey {
             losses.missing_chunks.extend(Some((cell, chunks.len())).filter(|_| !chunks.is_empty()));
         }
         if shows_a_loss {
-            losses.doubled_items = drop_doubles(&mut games);
+            losses.doubled_items = drop_doubles(&mut games, used_up);
         }
         // An avatar that a rollback took is missing from the old world too.
         let lacks_an_avatar = !losses.missing_avatars.is_empty() && !shows_a_loss;
@@ -246,8 +247,9 @@ impl Survey {
 }
 
 /// Leaves each item in one place, and counts the others. Nothing shows which is the later, so an avatar keeps its own.
-fn drop_doubles(games: &mut BTreeMap<CellId, Instance>) -> usize {
-    let (mut seen, mut dropped) = (BTreeSet::new(), 0);
+/// One that has been `used_up` stays nowhere.
+fn drop_doubles(games: &mut BTreeMap<CellId, Instance>, used_up: BTreeSet<Bytes>) -> usize {
+    let (mut seen, mut dropped) = (used_up, 0);
     for carried in [true, false] {
         dropped += games.values_mut().map(|game| game.drop_doubles(carried, &mut seen)).sum::<usize>();
     }

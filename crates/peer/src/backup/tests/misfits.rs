@@ -251,9 +251,8 @@ fn copies_from_both_sides_of_a_fork_are_reported_and_give_each_item_once() {
     assert_ne!(new.losses, Losses::default());
 }
 
-#[test]
-#[should_panic(expected = "beside what it was made into")]
-fn no_item_is_beside_what_it_became_after_an_earlier_releases_rollback() {
+/// Her home goes back to before she took some wood abroad, and made a plank of it there.
+fn craft_and_roll_back(is_in_the_log: bool) {
     let (mut history, [home, abroad, _]) = History::of_one(true);
     (0..8).for_each(|turn| history.act(home, Action::Gather { node: Some(rules::NodeId(turn % 4)) }));
     let items = Vec::from_iter(ledger(history.state(home)).items.into_iter().map(|(item, _)| item.id));
@@ -264,9 +263,23 @@ fn no_item_is_beside_what_it_became_after_an_earlier_releases_rollback() {
     items.iter().for_each(|&item| history.act(home, Action::PickUp { item }));
     history.act(home, Action::Sail { cell: abroad });
     history.act(abroad, Action::Craft { kind: "plank".parse().unwrap() });
+    if !is_in_the_log {
+        history.cells[abroad.0 as usize].take_a_checkpoint();
+    }
 
     let copies = [history.backup(), vec![rolled_back]].concat();
     judge(&history, &copies, &history.refound(&copies)).unwrap();
+}
+
+#[test]
+fn no_item_is_beside_what_it_became_after_an_earlier_releases_rollback() {
+    craft_and_roll_back(true);
+}
+
+#[test]
+#[should_panic(expected = "beside what it was made into")]
+fn nor_once_a_checkpoint_has_replaced_the_craft() {
+    craft_and_roll_back(false);
 }
 
 #[test]
@@ -277,6 +290,22 @@ fn a_successor_of_a_deposed_coordinators_folder_has_nothing_that_was_never_saved
     let mut copies = history.backup();
     copies[home.0 as usize].committed -= 1;
     assert!(things(history.refound(&copies).cells.values()).is_empty(), "it has what was never saved");
+}
+
+/// No coordinator answers for a frozen cell, so its copies are all that `refound` has.
+#[test]
+#[should_panic(expected = "known issue K63")]
+fn one_false_copy_of_a_frozen_cell_does_not_outweigh_two_true_ones() {
+    let (mut history, [home, ..]) = History::of_one(true);
+    let mut forged = history.backup().swap_remove(home.0 as usize);
+    history.act(home, Action::Say { text: "what he would leave out".into() });
+    let has_the_line = |copies: &[Snapshot]| !view(&history.refound(copies).cells[&home]).chat.is_empty();
+    let mut copies = [history.backup(), history.backup(), vec![forged.clone()]].concat();
+    assert!(has_the_line(&copies), "the scene is not set");
+    // The cell as it was before that line, under an index that it never reached.
+    forged.checkpoint.index.0 += 100;
+    copies.push(forged);
+    assert!(has_the_line(&copies), "known issue K63: the successor has the false contents");
 }
 
 #[test]

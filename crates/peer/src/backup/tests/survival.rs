@@ -35,7 +35,7 @@ impl History {
     }
 
     /// It must have just the items that its cells' events have made and not used up, each with whoever had it then.
-    fn audit(&self, new: &NewWorld) -> Result<(), String> {
+    pub(super) fn audit(&self, new: &NewWorld) -> Result<(), String> {
         let books = Vec::from_iter(new.versions.iter().map(|(&cell, &version)| self.books(cell, version)));
         let mut expected = BTreeSet::from_iter(books.iter().flat_map(|it| &it.made).copied());
         if let Some(item) = books.iter().flat_map(|it| &it.used_up).find(|item| !expected.remove(item)) {

@@ -283,7 +283,17 @@ impl Custodian {
         if let Some(visit) =
             self.wards.get_mut(&cell).and_then(|ward| ward.visit.as_mut()).filter(|it| it.near.is_empty())
         {
-            visit.begin(net, cell, closest);
+            // The lookup waits for no slow minority. Among few, a visit could then never have enough, and would run its whole time.
+            let mut near = closest.to_vec();
+            if near.len() < HOLDERS {
+                let known = net.overlay.closest(net.key(cell), overlay::CLOSEST).into_iter();
+                near.extend(
+                    known.filter(|it| {
+                        net.standing(it.id) == Standing::Up && closest.iter().all(|found| found.id != it.id)
+                    }),
+                );
+            }
+            visit.begin(net, cell, &near);
             self.wake = net.now;
         }
     }

@@ -3,17 +3,16 @@
 use std::time::Duration;
 
 use group::{Group, Member};
-use link::Condition;
+use link::{Condition, Vitals};
 use wire::{CellId, Contact, Index, PeerId, Reach, Time};
 
-use super::score::{BUSY_KBIT, SMALL_CELL};
+use super::score::{BUSY_KBIT, SMALL_CELL, error_ms};
 use super::standby::time_to_dial;
 use crate::coordinator::Coordinator;
 use crate::env::Env;
 use crate::host::membership::changes::Membership;
 use crate::host::membership::leaving;
-use crate::host::membership::strained::STRAINED_COST;
-use crate::net::{Net, Peers, UNFIT_COST};
+use crate::net::{Net, Peers};
 use crate::sizes::{CROWD, ENDANGERED, LARGE_CROWD};
 
 /// The events of a small cell at ordinary play. A livelier cell may be the load too, and more of its actions would meet the handover.
@@ -31,6 +30,11 @@ const NOTICE_TRIPS: u32 = 5;
 const LONGEST_NOTICE: Duration = Duration::from_secs(3);
 /// A handover costs the players less than waiting this long for our disk or our processor.
 const LONGEST_LAG: Duration = Duration::from_millis(200);
+/// At the processor's limit, a crowd waits for turns that are only this late: a turn sends no more than 25 ms of the uplink's time.
+const LATE_AT_THE_LIMIT: Duration = Duration::from_millis(25);
+/// What a successor must save besides, in a cell without players. Its neighbours would have to find it and check it, and its first
+/// visitor who stays has the scores compared again. So only an ocean or a forwarder is worth it.
+const IDLE_MS: u32 = 60;
 /// Between one peer's handovers of cells without players. Hundreds at once would strain each successor, who would hand them on.
 const EMPTY_HANDOVER_GAP: Duration = Duration::from_millis(250);
 /// That is for a successor with this line. Among thinner ones the handovers would be the strain that calls for more of them.
@@ -47,9 +51,21 @@ pub(in crate::host) struct Leadership {
     pub(super) crowd_round: Time,
     /// The last entry applied, while a later one is committed and waits for our own disk, and since when.
     disk_lag: Option<(Index, Time)>,
+    /// What its players lose just now to our disk, our processor or a queue in our router, and would not lose to a successor's.
+    pub(super) trouble_ms: u32,
+    /// Its crowd waits for our processor, and should go at once.
+    is_buried: bool,
+    /// Until then, a crowd is taken to have been why the cell was handed to us.
+    pub(super) chosen_until: Time,
+    pub(super) is_chosen: bool,
+    pub(super) is_full: bool,
+    /// Whether our processor was short for the crowd at the last look.
+    pub(super) lacked_processor: bool,
     /// Whom we have recruited in a rush, until it votes.
     pub(super) relief: Option<PeerId>,
     pub(super) is_rush: bool,
+    /// The partners who have been told that a rush may be beginning, and when they may be told again.
+    pub(super) forewarned: (Vec<PeerId>, Time),
     /// Those of a rush who wait.
     pub(super) travellers: usize,
     /// Our uplink at the last look.
@@ -76,9 +92,10 @@ pub(in crate::host) struct Strain {
 }
 
 impl Leadership {
-    /// `orphans` players have lost their coordinator. If they are a crowd, the members have long measured themselves,
+    /// `orphans` players have lost their coordinator, unless this was a handover. If they are a crowd, the members have long measured themselves,
     /// and whoever happened to win the election makes way for a better one at once.
-    pub fn new(now: Time, cell: CellId, orphans: usize, hold_down: Duration) -> Self {
+    pub fn new(now: Time, cell: CellId, orphans: Option<usize>, hold_down: Duration) -> Self {
+        let (chosen_until, orphans) = orphans.map_or((now + SETTLE_IN, 0), |orphans| (now, orphans));
         let (handover_at, crowd_round) = if orphans >= CROWD { (now, now) } else { (now + SETTLE_IN, Time(0)) };
         Self {
             cell,
@@ -86,8 +103,15 @@ impl Leadership {
             handover_at,
             crowd_round,
             disk_lag: None,
+            trouble_ms: 0,
+            is_buried: false,
+            chosen_until,
+            is_chosen: false,
+            is_full: false,
+            lacked_processor: false,
             relief: None,
             is_rush: false,
+            forewarned: Default::default(),
             travellers: 0,
             uplink_kbit: 0,
             traffic_kbit: 0,
@@ -115,12 +139,16 @@ impl Leadership {
         }
         (self.watchers, self.traffic_kbit) = coordinator.map_or((0, 0), |it| (it.crowd(), it.traffic_kbit(&env.net)));
         let net = &env.net;
+        self.is_full = coordinator.is_some_and(|it| it.is_full(net.now));
         let players = coordinator.into_iter().flat_map(|it| it.candidates()).map(|(it, _)| it.id);
         let mut others = players.chain(group.config().voters().map(|it| it.contact.id));
+        // Unless a router is symmetric, a forwarder is only a detour round a queue or a death, and an open peer would fare no better.
+        let is_symmetric = |it| net.vitals(it).reach == Reach::Symmetric;
+        let is_forwarded = |it| !net.links.is_direct(it) && (is_symmetric(it) || is_symmetric(net.me.id));
         self.needs_an_open_peer = self.watchers < CROWD
             && net.links.own_vitals().reach != Reach::Open
             && self.is_the_load(net)
-            && others.any(|it| !net.links.is_direct(it));
+            && others.any(is_forwarded);
     }
 
     /// Makes the handovers that cannot wait for a change of the configuration.
@@ -132,10 +160,10 @@ impl Leadership {
         coordinator: Option<&Coordinator>,
     ) -> Strain {
         let (watchers, crowd) = (self.watchers, coordinator.map_or(0, Coordinator::forecast));
-        if net.is_unfit(net.me.id) && !group.is_handing_over() {
-            self.hand_over(members, net, group, crowd, |cost| cost < UNFIT_COST);
-        }
-        let wake = self.mind_disk(members, net, group, crowd);
+        let (disk_wait, wake) = self.mind_disk(net, group, crowd);
+        self.is_buried = self.watchers >= CROWD && (self.is_outrun(net) || is_alone_in_being_late(net, group));
+        let processor_wait = if self.is_buried { LONGEST_LAG } else { Duration::ZERO };
+        self.trouble_ms = (disk_wait + processor_wait).as_millis() as u32 + self.upload_ms(members, net, group);
         let is_small =
             (1..=SMALL_CELL).contains(&watchers) && coordinator.is_some_and(|it| it.stream_kbit() <= SMALL_KBIT);
         let is_busy = is_small && net.links.own_vitals().busy_kbit() > BUSY_KBIT * 3 / 2;
@@ -143,28 +171,23 @@ impl Leadership {
         // any line when it moves, and is reviewed every second anyway.
         let may_be_crowd = crowd >= CROWD || coordinator.is_some_and(|it| it.is_surprised(net.now));
         let ours = net.links.own_vitals();
-        let is_strained =
-            (ours.is_strained() || self.needs_an_open_peer) && !may_be_crowd && (watchers > 0 || !net.is_backed_up());
+        // An idle cell is no part of our own queue, and its first visitor would have it handed on at once.
+        let is_line_bad = match watchers {
+            0 => {
+                ours.uplink_kbit > 0
+                    && Vitals { delay_ms: ours.foreign_delay_ms(), ..ours }.is_strained()
+                    && !net.is_backed_up()
+            }
+            _ => ours.is_strained() || self.needs_an_open_peer,
+        };
+        let is_strained = is_line_bad && !may_be_crowd;
         // A pair first settles who votes, or the one who is to give up its vote would hand the cell straight back.
         let is_pair = group.config().voters().count() == 2;
         // And leavers are shed while the group needs them, since they will not wait for a coordinator that is at ease.
-        if is_strained
-            && watchers > 0
-            && !is_pair
-            && !leaving::needs_leavers(net, group)
-            && group.is_established()
-            && !group.is_handing_over()
-        {
+        let is_pressing = is_strained && watchers > 0 && !is_pair && !leaving::needs_leavers(net, group);
+        if (is_pressing && group.is_established() || self.is_in_trouble(net)) && !group.is_handing_over() {
             // Before any change of the configuration, which would have to pass the same queue.
             let own_score = self.scores(members, net, group, crowd).own(is_busy);
-            self.seek_relief(members, net, group, crowd, own_score);
-        }
-        if watchers >= CROWD {
-            self.flee_an_upload(members, net, group, crowd);
-        }
-        // Each turn that is waited for is longer than the last.
-        if self.is_buried(net) && group.is_established() && !group.is_handing_over() {
-            let own_score = self.scores(members, net, group, crowd).own(false);
             self.seek_relief(members, net, group, crowd, own_score);
         }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
@@ -193,11 +216,20 @@ impl Leadership {
             return env.empty_handover_at;
         }
         let is_due = is_strained || self.compare && net.now >= self.handover_at && !has_traveller;
-        if !is_due || crowd < CROWD && !is_strained && members.recruiter.coming(net, group).next().is_some() {
+        // Another successor would begin the notice again.
+        if !is_due
+            || group.has_given_notice()
+            || crowd < CROWD && !is_strained && members.recruiter.coming(net, group).next().is_some()
+        {
             return wake;
         }
         let scores = self.scores(members, net, group, crowd);
-        let doubt = if is_strained || crowd >= CROWD { 0 } else { members.doubt_ms(net.now) };
+        let ours = net.links.own_vitals();
+        let doubt = match watchers {
+            _ if is_strained || crowd >= CROWD => 0,
+            0 => IDLE_MS + error_ms(ours) + 2 * u32::from(ours.delay_ms),
+            _ => members.doubt_ms(net.now) + error_ms(ours),
+        };
         let own_score = scores.own(is_busy).saturating_sub(doubt);
         // A handover would only put off the coming of a recruit that is better still, so it must halve the score.
         let awaited = members.recruiter.coming(net, group).filter(|_| !is_strained).map(|it| scores.of(it));
@@ -216,40 +248,39 @@ impl Leadership {
         wake
     }
 
-    /// Whether a crowd brings more datagrams than our processor has time for, however few entries we make.
-    fn is_buried(&self, net: &Net) -> bool {
-        self.watchers >= CROWD && self.cannot_carry(net) && net.processor.has_waited(net.now, LONGEST_LAG)
+    /// Whether the cell should go now, whatever else is under way.
+    pub(super) fn is_in_trouble(&self, net: &Net) -> bool {
+        self.trouble_ms > 0 || net.is_unfit(net.me.id)
     }
 
-    /// Hands over if players wait for nothing but our disk. Returns when to look again.
-    fn mind_disk(&mut self, members: &Membership, net: &mut Net, group: &mut Group, crowd: usize) -> Time {
+    /// Whether a crowd brings more datagrams than our processor has time for, however few entries we make.
+    fn is_outrun(&self, net: &Net) -> bool {
+        self.cannot_carry(net) && net.processor.has_waited(net.now, LONGEST_LAG)
+    }
+
+    /// How long players have waited for nothing but our disk, if that is too long, and when to look again.
+    fn mind_disk(&mut self, net: &Net, group: &Group, crowd: usize) -> (Duration, Time) {
         let is_lagging = crowd > 0 && group.waits_for_own_disk() && !group.is_handing_over();
         self.disk_lag.take_if(|(applied, _)| !is_lagging || *applied != group.applied());
         if !is_lagging {
-            return Time::NEVER;
+            return (Duration::ZERO, Time::NEVER);
         }
         let (_, since) = *self.disk_lag.get_or_insert((group.applied(), net.now));
         let due = since + LONGEST_LAG + net.slowness() + group.lateness(&Peers { net, crowd });
-        if net.now < due {
-            return due;
-        }
-        self.hand_over(members, net, group, crowd, |cost| cost < STRAINED_COST);
-        Time::NEVER
+        if net.now < due { (Duration::ZERO, due) } else { (net.now - since, net.now + LONGEST_LAG) }
     }
 
     /// Hands over if somebody's score is the margin under `to_beat`.
     fn seek_relief(&self, members: &Membership, net: &mut Net, group: &mut Group, crowd: usize, to_beat: u32) {
         // Nobody would gain, and the next coordinator would begin the copies again with other recruits.
-        let is_endangered = group.config().voters().count() <= ENDANGERED;
-        if crowd == 0 && is_endangered && !net.is_small_world() && members.recruiter.coming(net, group).next().is_some()
-        {
-            return;
-        }
-        let can_gain = match crowd >= CROWD && net.site(net.me.id).computing_ms(crowd) > 0 {
-            true => self.counts_processors(net, group, crowd),
-            false => group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER,
-        };
-        if can_gain {
+        let is_being_rescued = crowd == 0
+            && group.config().voters().count() <= ENDANGERED
+            && !net.is_small_world()
+            && members.recruiter.coming(net, group).next().is_some();
+        let is_late = |it: &&Member| net.links.lateness(net.now, it.contact.id) >= TOO_LATE_TO_HAND_OVER;
+        let are_late = group.config().voters().filter(is_late).count() >= group.config().majority();
+        let lacks_processor = crowd >= CROWD && net.site(net.me.id).computing_ms(crowd) > 0;
+        if self.is_in_trouble(net) || !is_being_rescued && (!are_late || lacks_processor) {
             let margin = self.margin(net);
             self.hand_over(members, net, group, crowd, |score| score + margin < to_beat);
         }
@@ -264,14 +295,14 @@ impl Leadership {
         good_enough: impl Fn(u32) -> bool,
     ) {
         let scores = self.scores(members, net, group, crowd);
-        // Behind a full queue of our own, everybody seems to lag.
-        let must_go = net.condition() != Condition::Well || net.links.own_vitals().is_strained();
+        // Behind a full queue of our own, or with their answers unread, everybody seems to lag.
+        let must_go = net.condition() != Condition::Well || net.links.own_vitals().is_strained() || self.is_buried;
         let lag = |voter: &Member| match group.keeps_up(net.now, voter.id) {
             true => Some(0),
             false => must_go.then_some(BEHIND_COST),
         };
         let fit = |voter: &&Member| voter.id != group.me() && leaving::can_succeed(net, group, voter);
-        let is_sudden = crowd > 0 && net.links.own_vitals().is_overrun();
+        let is_sudden = crowd > 0 && net.links.own_vitals().is_overrun() || self.is_buried;
         let unready = |it: Contact| {
             // A standby with a line like ours would be overrun in its turn.
             let is_relief = crowd >= CROWD && is_much_stronger(net, it.id);
@@ -286,8 +317,16 @@ impl Leadership {
             .min_by_key(|&(cost, voter, contact)| (cost.saturating_add(unready(contact)), voter));
         if let Some((_, voter, contact)) = best.filter(|&(cost, ..)| good_enough(cost)) {
             let (ours, theirs) = (net.links.own_vitals(), net.vitals(contact.id));
-            tracing::debug!(cell = self.cell.0, crowd, ?ours, ?theirs, "handing over");
+            let (watchers, own, score) = (self.watchers, scores.own(false), scores.of(contact.id));
+            tracing::debug!(cell = self.cell.0, crowd, watchers, own, score, ?ours, ?theirs, "handing over");
             group.hand_over_after(net.now, voter, self.notice(net, contact.id, crowd.min(self.watchers)));
+            // The successor waits for our last entry, and another's upload would not drain.
+            if self.trouble_ms > 0 {
+                net.links.stop_draining(net.now);
+            }
+            if self.watchers >= CROWD && net.processor.overdue(net.now) >= LATE_AT_THE_LIMIT {
+                net.links.send_commits_now(net.now);
+            }
         }
     }
 
@@ -296,14 +335,24 @@ impl Leadership {
         let ours = net.links.own_vitals();
         // A crowd strains any line, and loses seconds to a successor that has yet to dial it.
         let is_overrun = if crowd < LARGE_CROWD { ours.is_strained() } else { ours.is_overrun() };
-        let waits_for_disk = self.disk_lag.is_some_and(|(_, since)| net.now - since >= LONGEST_LAG);
         // Among turns so long, the notice would run out unused.
         let waits_for_processor = crowd >= CROWD && net.processor.has_waited(net.now, LONGEST_LAG);
-        if crowd == 0 || ours.condition != Condition::Well || is_overrun || waits_for_disk || waits_for_processor {
+        if crowd == 0 || ours.condition != Condition::Well || is_overrun || self.trouble_ms > 0 || waits_for_processor {
             return Duration::ZERO;
         }
         (net.links.typical_round_trip() * NOTICE_TRIPS + time_to_dial(net.vitals(successor), crowd)).min(LONGEST_NOTICE)
     }
+}
+
+/// Whether we wait for our processor, and most voters have met no limit of theirs. In a reign's first seconds they may have yet
+/// to find out, and the cell would only go from one to the next. `journal/a-starved-coordinator.md` has the measurements.
+fn is_alone_in_being_late(net: &Net, group: &Group) -> bool {
+    let has_time = |it: &&Member| net.vitals(it.contact.id).datagram_limit == 0;
+    // One long lapse will do. It takes two to find the limit, and the next turn may be seconds away.
+    let is_late = net.processor.has_waited(net.now, LATE_AT_THE_LIMIT) || net.processor.overdue(net.now) >= LONGEST_LAG;
+    is_late
+        && group.reigning_since().is_some_and(|since| net.now - since >= SETTLE_IN)
+        && group.config().voters().filter(has_time).count() >= group.config().majority()
 }
 
 /// One that is overrun may have sagged too, and be unable to get a probe out.

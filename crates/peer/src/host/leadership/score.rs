@@ -13,12 +13,16 @@ use super::handover::{Leadership, is_much_stronger};
 use super::reigns::HOLD_DOWN;
 use crate::host::membership::changes::Membership;
 use crate::host::membership::strained::STRAINED_COST;
-use crate::net::{Costs, Net};
+use crate::net::{Costs, Net, UNFIT_COST};
 use crate::sizes::CROWD;
 
 /// A successor must save this many milliseconds, which is more than its figures waver by, and one more for every so many players
 /// who would have to find it.
 const MARGIN: (u32, u32) = (6, 30);
+/// And this much more for a crowd, which has no copies of its actions at the standby, and stands still until it is called.
+const CROWD_MS: u32 = 12;
+/// And this much more again if the coordinator was chosen for that crowd, and copes with it.
+const CHOSEN_MS: u32 = 25;
 /// Where most disks take longer than this to sync, it must save more.
 const QUICK_SYNC: Duration = Duration::from_millis(60);
 /// A peer that sends this much is given no more small cells, and one that sends half as much again hands some on. So few
@@ -48,14 +52,20 @@ impl Scores<'_> {
         if self.members.strained.has(self.net.now, peer) {
             return STRAINED_COST;
         }
-        self.with(peer, self.crowd <= SMALL_CELL && self.net.vitals(peer).busy_kbit() > BUSY_KBIT)
+        let vitals = self.net.vitals(peer);
+        // A peer that waits for its processor has lost so much in the last seconds, and an action meets a small part of that.
+        let late_ms = self.net.links.lateness(self.net.now, peer).as_millis() as u32 / 16;
+        self.with(peer, self.crowd <= SMALL_CELL && vitals.busy_kbit() > BUSY_KBIT) + error_ms(vitals) + late_ms
     }
 
     pub fn own(&self, is_busy: bool) -> u32 {
         let (net, lead) = (self.net, self.lead);
         let score = self.with(net.me.id, is_busy);
+        if lead.is_in_trouble(net) {
+            return (score + lead.trouble_ms).min(UNFIT_COST);
+        }
         // A crowd's cost already leaves its load out.
-        if self.crowd >= CROWD || !lead.would_strain_any(net, self.group) && !lead.is_held_down(net, self.group) {
+        if self.crowd >= CROWD || !lead.would_pass_strain_on(net, self.group) {
             return score;
         }
         // Such readings waver, so only a way round the forwarders is a sure gain.
@@ -75,6 +85,11 @@ impl Scores<'_> {
     }
 }
 
+/// How far a score may be out, by what its peer knows of where it is. All who have just started know little.
+pub(super) fn error_ms(vitals: Vitals) -> u32 {
+    vitals.location.map_or(0, |it| it.error_ms.into())
+}
+
 impl Leadership {
     pub(super) fn scores<'a>(
         &'a self,
@@ -86,20 +101,18 @@ impl Leadership {
         Scores { lead: self, members, net, group, crowd, costs: members.costs(net, group, crowd) }
     }
 
-    /// A peer learns of its processor's limit only by reaching it. Once two in a row have, the next is taken to be no better,
-    /// unless the crowd cannot be carried at all.
-    pub(super) fn counts_processors(&self, net: &Net, group: &Group, crowd: usize) -> bool {
-        let limited = group.config().voters().filter(|it| net.site(it.contact.id).computing_ms(crowd) > 0);
-        net.now >= self.held_until || self.cannot_carry(net) || limited.count() < 2
-    }
-
     pub(super) fn cannot_carry(&self, net: &Net) -> bool {
         net.links.own_vitals().datagrams_per_s() < LEAST_DATAGRAMS_EACH * self.watchers as u32
     }
 
     pub(super) fn margin(&self, net: &Net) -> u32 {
         // An election is two writes in series, in which nothing is saved.
-        crowd_margin(self.watchers) + net.links.typical_sync().saturating_sub(QUICK_SYNC).as_millis() as u32 / 2
+        let electing = net.links.typical_sync().saturating_sub(QUICK_SYNC).as_millis() as u32 / 2;
+        // Two readings of equal processors may differ by a third.
+        let computing = if self.watchers >= CROWD { net.site(net.me.id).computing_ms(self.watchers) / 2 } else { 0 };
+        let is_kept = self.is_chosen && self.watchers >= CROWD && !self.is_full && !self.is_in_trouble(net);
+        let chosen = if is_kept { CHOSEN_MS } else { 0 };
+        crowd_margin(self.watchers) + electing + computing + chosen
     }
 
     pub(super) fn is_the_load(&self, net: &Net) -> bool {
@@ -107,8 +120,13 @@ impl Leadership {
         uplink_kbit > 0 && self.traffic_kbit > uplink_kbit / 4 && !net.links.is_uplink_shared()
     }
 
+    /// Whether a successor would be as strained as this peer is, as far as can be told.
+    pub fn would_pass_strain_on(&self, net: &Net, group: &Group) -> bool {
+        self.would_strain_any(net, group) || self.is_held_down(net, group)
+    }
+
     /// Whether this cell is what fills our line, and would leave no other voter's much more to spare.
-    pub fn would_strain_any(&self, net: &Net, group: &Group) -> bool {
+    fn would_strain_any(&self, net: &Net, group: &Group) -> bool {
         let Vitals { uplink_kbit, spare_kbit, .. } = net.links.own_vitals();
         let has_room =
             |it: &Member| net.vitals(it.contact.id).spare_kbit > self.traffic_kbit + spare_kbit + uplink_kbit / 3;
@@ -135,5 +153,5 @@ impl Leadership {
 
 /// The part of the margin that the players cause.
 pub(super) fn crowd_margin(watchers: usize) -> u32 {
-    MARGIN.0 + watchers as u32 / MARGIN.1
+    MARGIN.0 + watchers as u32 / MARGIN.1 + if watchers >= CROWD { CROWD_MS } else { 0 }
 }

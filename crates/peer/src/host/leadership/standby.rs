@@ -89,6 +89,8 @@ pub(in crate::host) struct Standby {
     /// When the log last moved, and the usual gap. When to probe the coordinator.
     moved: (Time, Duration),
     probe_at: Time,
+    /// Whether the coordinator had met its processor's limit at the last look.
+    saw_a_limit: bool,
 }
 
 impl Standby {
@@ -123,6 +125,7 @@ impl Standby {
             // Only the first time. One in each round would leave no probes to spare for when the line sags.
             if self.stride == 0 {
                 net.links.probe_soon(net.now);
+                self.mind_processor(net, group, true);
             }
             self.dialled.clear();
             self.round = state.present().map(|player| player.id).collect();
@@ -139,10 +142,20 @@ impl Standby {
         }
     }
 
+    /// Rehearses if it `is_next`, and again when the coordinator meets its limit, since that will choose a successor by our figures.
+    fn mind_processor(&mut self, net: &mut Net, group: &Group, is_next: bool) {
+        let Some(coordinator) = group.coordinator().filter(|it| it.id != net.me.id) else { return };
+        let has_a_limit = net.vitals(coordinator.id).datagram_limit > 0;
+        let is_news = !std::mem::replace(&mut self.saw_a_limit, has_a_limit) && has_a_limit;
+        if is_next || is_news {
+            net.processor.rehearse(net.now, coordinator.id, is_news);
+        }
+    }
+
     /// Returns when to look again.
     pub fn keep_vigil(&mut self, net: &mut Net, group: &mut Group) -> Time {
         let now = net.now;
-        let Some((_, due)) = self.vigil.as_mut().filter(|(epoch, _)| *epoch == group.epoch()) else {
+        let Some((_, due_at)) = self.vigil.filter(|(epoch, _)| *epoch == group.epoch()) else {
             return Time::NEVER;
         };
         if now >= self.probe_at {
@@ -150,13 +163,15 @@ impl Standby {
             group.coordinator().inspect(|&coordinator| net.check(coordinator));
         }
         // A recruit's snapshot may hold the log up, and the next coordinator would have to begin it again.
-        if (*due..self.moved.0 + 2 * BURIED).contains(&now) && is_recruiting(net, group) {
+        self.mind_processor(net, group, false);
+        if (due_at..self.moved.0 + 2 * BURIED).contains(&now) && is_recruiting(net, group) {
             return self.moved.0 + 2 * BURIED;
         }
-        if now >= *due {
-            *due = now + DISOWN_AGAIN;
-            group.disown_coordinator();
+        if now < due_at {
+            return self.probe_at.min(due_at);
         }
-        self.probe_at.min(*due)
+        self.vigil = Some((group.epoch(), now + DISOWN_AGAIN));
+        group.disown_coordinator();
+        self.probe_at.min(now + DISOWN_AGAIN)
     }
 }

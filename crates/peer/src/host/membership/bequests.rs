@@ -19,7 +19,7 @@ pub(in crate::host) struct Bequests(u64);
 impl Bequests {
     /// Whether `from` may have these chunks copied, which are then charged for.
     pub fn admit_chunks(&mut self, env: &Env, from: PeerId, chunks: &[ChunkRef]) -> bool {
-        !env.net.lineages.is_expelled(from) || self.charge(room_for(env, chunks))
+        !env.net.lineages.is_expelled(from) || self.charge(env.chunks.room_to_fetch(chunks))
     }
 
     /// The same for the snapshot in a message, if it has one. That needs only a seat's id, which one of the expelled
@@ -29,7 +29,7 @@ impl Bequests {
         let is_theirs = lineages.may_anybody_be_out() && !lineages.is_admitted(from.id);
         message.snapshot().filter(|_| is_theirs).is_none_or(|snapshot| {
             env.net.ask_lineage(from);
-            let chunks = room_for(env, &snapshot.checkpoint.chunks.to_vec());
+            let chunks = env.chunks.room_to_fetch(&snapshot.checkpoint.chunks.to_vec());
             self.charge(REPLICA_BYTES + wire::encoded_len(message) as u64 + chunks)
         })
     }
@@ -39,9 +39,4 @@ impl Bequests {
         self.0 += if fits { bytes } else { 0 };
         fits
     }
-}
-
-/// Nothing for those that are here, or are awaited already.
-fn room_for(env: &Env, chunks: &[ChunkRef]) -> u64 {
-    env.chunks.room_to_pin(&Vec::from_iter(chunks.iter().copied().filter(|chunk| !env.chunks.has(chunk.hash))))
 }

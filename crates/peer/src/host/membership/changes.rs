@@ -53,6 +53,7 @@ impl Membership {
 
     /// Moves the group towards its players. Says whether another voter may now be the better coordinator.
     pub fn follow_players(&mut self, net: &mut Net, group: &Group, coordinator: Option<&Coordinator>) -> bool {
+        self.recruiter.admits_in_turn = coordinator.is_some_and(|it| it.crowd() < CROWD && it.copes_by_cascading());
         let moving = &mut self.recruiter.moving;
         let news = coordinator.map(|it| moving.visitors.count(net, it)).unwrap_or_default();
         if news.settles && coordinator.is_some_and(|it| it.crowd() < CROWD) {

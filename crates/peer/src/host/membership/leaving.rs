@@ -1,6 +1,9 @@
 //! What a host that says [goodbye](crate::net::Goodbye) still owes its groups.
 
-use group::{Group, Member, Standing};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use group::{Configuration, Group, Member, Standing};
 use link::{Condition, Health};
 use wire::{CellId, Contact, PeerId};
 
@@ -10,7 +13,10 @@ use crate::host::Host;
 use crate::host::replica::Replica;
 use crate::net::age::is_sidelined;
 use crate::net::{Net, Peers};
-use crate::sizes::GROUP_SIZE;
+use crate::sizes::{FEWEST_VOTERS, GROUP_SIZE};
+
+/// A coordinator that works its way through many cells is heard far more often.
+const SILENT_AFTER: Duration = Duration::from_millis(250);
 
 /// The other members that are staying.
 pub(super) fn stayers<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item = &'a Member> {
@@ -92,12 +98,19 @@ fn is_dwindling(net: &Net, group: &Group) -> bool {
         .is_some_and(|(goodbye, round_trip)| goodbye.expects_a_change(net.now, round_trip))
 }
 
-/// Whether we have left the votes to two who are not quitting, of whom one has died. The other needs us to undo that.
+/// Whether we have left the votes to two who are not quitting, of whom one may have died. The other needs us to undo that.
 fn strands_a_pair(net: &Net, group: &Group) -> bool {
     let states = || group.config().voters().map(|it| net.links.state(it.contact.id));
     group.has_left_an_unsettled_pair()
         && states().all(|(_, condition)| !condition.is_leaving())
-        && states().any(|(health, _)| health == Health::Down)
+        && states().any(|(health, _)| health != Health::Up)
+}
+
+/// Whether the change that leaves the votes to two is logged, and its coordinator has fallen silent. If that one has died, the other needs us.
+fn awaits_own_demotion(net: &Net, group: &Group) -> bool {
+    let is_silent = |it: Contact| net.links.heard_at(it.id).is_some_and(|at| net.now - at > SILENT_AFTER);
+    let leaves_us_out = |it: &Configuration| it.unsettled && it.demoted().is_some_and(|it| it.id == group.me());
+    group.coordinator().is_some_and(is_silent) && group.proposed_configs().iter().any(leaves_us_out)
 }
 
 /// The peers that could be recruited, as far as this one knows.
@@ -151,6 +164,7 @@ impl Host {
                     stayers(net, group).next().is_some() || has_suspect(net, group) || has_recruit(replica);
                 group.has_majority_up(&Peers { net, crowd: 0 })
                     && match overlaps {
+                        _ if awaits_own_demotion(net, group) => true,
                         true => has_successor || is_dwindling(net, group) || neighbours(net, *cell).next().is_some(),
                         false if !has_successor => is_filling(net, *cell),
                         false => has_successor && may_stop(net, replica),
@@ -165,9 +179,15 @@ impl Host {
         }
     }
 
-    pub fn ask_who_is_seated(&mut self, net: &Net) {
+    pub fn ask_who_is_seated(&mut self, net: &mut Net) {
         if net.goodbye.as_ref().is_none_or(|goodbye| !goodbye.is_time_to_ask(net.now)) {
             return;
+        }
+        // One that has answered may have died since, and among few the usual pings would show that only after the goodbye.
+        let small = self.voting().map(|it| it.group.config()).filter(|it| it.voters().count() <= FEWEST_VOTERS);
+        let voters = small.flat_map(|it| it.voters());
+        for voter in BTreeMap::from_iter(voters.map(|it| (it.contact.id, it.contact))).into_values() {
+            net.check(voter);
         }
         let in_doubt = self.voting().filter(|it| may_stop(net, it) && !would_stop(net, &it.group));
         let voters = in_doubt.flat_map(|replica| unproven(net, replica).map(|voter| (replica.cell, voter.id)));

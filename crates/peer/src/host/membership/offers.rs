@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::host::recovery::orphans::{ask_about_history, is_needed_at_once};
 use crate::host::{Host, newborn};
 use crate::message::{Message, OfferTalk, RouteTalk, SeatTalk};
-use crate::sizes::{AWAITED, ENDANGERED};
+use crate::sizes::ENDANGERED;
 
 /// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
 const COPYING_WEIGHT: u32 = 5;
@@ -74,15 +74,16 @@ impl Host {
                 );
             }
             SeatTalk::PollCandidate { .. } if willing => env.net.send(&from, Message::Offer(cell, OfferTalk::Full)),
-            SeatTalk::Invite { chunks, mut voters, ahead, tick }
+            SeatTalk::Invite { chunks, mut voters, ahead, tick, is_for_crowd }
                 if willing
                     && self.may_copy(env, cell, &chunks)
                     && self.bequests.admit_chunks(env, from.id, &chunks) =>
             {
                 voters.truncate(Configuration::MAX);
-                // Or the travellers who wait for us would then wait for the probe.
-                if ahead == AWAITED {
+                // Or the crowd would then wait for these, or be handed to us without them.
+                if is_for_crowd && self.seats.copying().all(|it| it != cell) {
                     env.net.links.probe_soon(env.net.now);
+                    env.net.processor.rehearse(env.net.now, from.id, false);
                 }
                 self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);
             }
@@ -130,7 +131,7 @@ impl Host {
                         .wait(Waiter::Send(from, Box::new(Message::Offer(parent, OfferTalk::Woken { child: cell }))));
                 }
             }
-            SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => {}
+            SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } | SeatTalk::Forewarn => {}
         }
     }
 

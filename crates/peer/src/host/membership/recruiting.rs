@@ -31,6 +31,7 @@ const LOOKUPS_AT_ONCE: (usize, usize) = (8, 16);
 /// The pauses between so many searches come to seven seconds.
 const TRIES_FOR_A_BUSY_PEER: u32 = 4;
 const NEXT_TURN: Duration = Duration::from_millis(100);
+const STARVED_AGAIN: Duration = Duration::from_secs(2);
 const INVITE_AGAIN: Duration = Duration::from_secs(3);
 /// A recruit that lacks chunks has asked for one by then.
 const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(2);
@@ -51,6 +52,8 @@ pub(in crate::host) struct Recruiter {
     /// Peers have appeared since the search began.
     is_outdated: bool,
     recruits: Vec<Recruit>,
+    /// The latest who were invited for a crowd's sake. One that has no room, or does not answer, would be the best again.
+    tried_for_crowd: Vec<PeerId>,
     /// Why to take a recruit beyond a whole group.
     swap: Option<Swap>,
     /// A member that has asked to be replaced.
@@ -64,9 +67,11 @@ pub(in crate::host) struct Recruiter {
     /// How far from the key the last lookup ended.
     edge: Option<overlay::Distance>,
     pub(super) moving: Moving,
+    /// Play takes most of a thin line. What it leaves is more than the log grows by for one learner, but not for several.
+    pub(super) admits_in_turn: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Swap {
     /// Too few members are near the key.
     Drift,
@@ -104,6 +109,7 @@ impl Recruiter {
             fruitless: 0,
             is_outdated: false,
             recruits,
+            tried_for_crowd: Vec::new(),
             swap: None,
             retiring: None,
             reach_checked: u64::MAX,
@@ -112,6 +118,7 @@ impl Recruiter {
             has_spread: false,
             edge: None,
             moving: Moving::new(now),
+            admits_in_turn: false,
         }
     }
 
@@ -182,6 +189,7 @@ impl Recruiter {
             && matches!(self.search, Search::NotBefore(_))
             && serving(net, group) == GROUP_SIZE
             && may_look(net, group)
+            && !can_wait_for_processors(net, group)
     }
 
     /// Recruits those who are nearer the cell's players, if that is due and no repair waits. Returns whether a move has just ended.
@@ -351,7 +359,14 @@ impl Recruiter {
 
     /// The admission of a recruit that has every chunk, or the removal that must come first.
     pub fn admit(&mut self, net: &mut Net, group: &Group) -> Option<Change> {
-        let ready = self.recruits.iter().position(|recruit| recruit.seat.is_some())?;
+        let lags = |it: &Member| {
+            let is_behind = !group.keeps_up(net.now, it.id) || group.is_catching_up(it.id);
+            // One that has halted takes none of the line, and may never catch up.
+            let is_fed = !group.is_vacant(it.id) && !is_sidelined(net, group, it);
+            !it.voter && net.standing(it.contact.id) == Standing::Up && is_behind && is_fed
+        };
+        let is_line_taken = self.admits_in_turn && group.config().members.iter().any(lags);
+        let ready = self.recruits.iter().position(|it| it.seat.is_some() && (it.is_for_crowd || !is_line_taken))?;
         if let Some(housemate) = housemates::in_the_way(net, group, self.recruits[ready].contact) {
             return Some(Change::Remove(housemate.id));
         }
@@ -420,6 +435,10 @@ impl Recruiter {
                 return *until;
             }
             Search::Looking(_) => return Time::NEVER,
+            Search::NotBefore(time) if can_wait_for_processors(net, group) => {
+                *time = net.now + STARVED_AGAIN;
+                return *time;
+            }
             Search::NotBefore(time) if !may_look(net, group) => {
                 *time = net.now + NEXT_TURN;
                 return *time;
@@ -505,17 +524,23 @@ impl Recruiter {
             && housemates::can_be_seated(net, group, contact, recruits)
     }
 
+    pub fn is_untried(&self, peer: PeerId) -> bool {
+        !self.tried_for_crowd.contains(&peer)
+    }
+
     pub fn recruit_for_crowd(&mut self, net: &mut Net, group: &Group, contact: Contact, is_awaited: bool) {
         // Those who were to bring a whole group nearer its earlier players would only be in the way.
         if serving(net, group) >= GROUP_SIZE {
             self.recruits.drain(..).for_each(|recruit| net.release(recruit.contact.id));
         }
+        self.tried_for_crowd.truncate(2 * GROUP_SIZE);
+        self.tried_for_crowd.insert(0, contact.id);
         self.recruit(net, contact);
         self.recruits.last_mut().into_iter().for_each(|it| (it.is_for_crowd, it.is_awaited) = (true, is_awaited));
     }
 
     fn recruit(&mut self, net: &mut Net, contact: Contact) {
-        tracing::debug!(cell = self.cell.0, vitals = ?net.vitals(contact.id), "recruiting");
+        tracing::debug!(cell = self.cell.0, swap = ?self.swap, moves = self.moving.is_under_way, vitals = ?net.vitals(contact.id), "recruiting");
         net.hold(contact);
         self.recruits.push(Recruit {
             contact,
@@ -555,7 +580,8 @@ impl Recruiter {
                 if recruit.is_for_crowd && voters.iter().filter(|it| is_free(it)).count() > voters.len() / 2 {
                     voters.retain(is_free);
                 }
-                let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, ahead, tick };
+                let (chunks, is_for_crowd) = (group.checkpoint().chunks.to_vec(), recruit.is_for_crowd);
+                let invite = SeatTalk::Invite { chunks, voters, ahead, tick, is_for_crowd };
                 net.expects_copying_until = now + FIRST_REQUEST_WITHIN;
                 net.send(&recruit.contact, Message::Seat(self.cell, invite));
             }
@@ -609,4 +635,10 @@ fn may_look(net: &Net, group: &Group) -> bool {
     let under_way = net.quests.values().filter(|quest| matches!(quest, Quest::Recruits(_))).count();
     let endangered = group.voters_up(&Peers { net, crowd: 0 }) <= ENDANGERED;
     under_way == 0 || under_way < if endangered { LOOKUPS_AT_ONCE.1 } else { LOOKUPS_AT_ONCE.0 } && !net.is_backed_up()
+}
+
+/// Whether most voters are starved, and no more than one seat is empty. A copy would take the time that their players lack.
+fn can_wait_for_processors(net: &Net, group: &Group) -> bool {
+    let starved = group.config().voters().filter(|it| net.links.knows_starved(net.now, it.contact.id));
+    starved.count() >= group.config().majority() && serving(net, group) > ENDANGERED
 }

@@ -23,7 +23,7 @@ const INVITATION: Duration = Duration::from_secs(20);
 /// Cells that a peer copies at once. More would only make each wait longer. It takes as many again for each voter that
 /// an endangered cell is short of, since those are copied first and must not wait at the door.
 const MAX_COPYING: usize = 12;
-/// Each chunk takes a sync, so a slow disk may hold copies up longer than any line. This much of such work is taken on, and
+/// Each chunk takes a sync, so a slow disk may hold copies up longer than any line. So may a busy processor. This much of such work is taken on, and
 /// as much again in the same way.
 const MAX_WRITING: Duration = Duration::from_secs(10);
 /// On a slower disk the log is nearly always being synced, and each chunk waits for that too.
@@ -117,8 +117,11 @@ impl Seats {
         let unwritten = env.chunks.unwritten(|cell| self.invited.contains_key(&cell));
         let sync = env.disk.sync_time(env.net.now);
         let per_chunk = if sync > SLOW_SYNC { 2 * sync } else { sync };
-        let can_copy = env.chunks.copies() < MAX_COPYING * (1 + shortage)
-            && per_chunk * (unwritten as u32) < MAX_WRITING * (1 + shortage as u32);
+        let has_time = ahead <= ENDANGERED || !env.net.links.is_starved(env.net.now);
+        let can_copy = has_time
+            && env.chunks.copies() < MAX_COPYING * (1 + shortage)
+            && (per_chunk * unwritten as u32).max(env.chunks.processor_backlog(&env.net))
+                < MAX_WRITING * (1 + shortage as u32);
         (can_copy || holds) && self.invited.len() < MAX_INVITED || self.invited.contains_key(&cell)
     }
 

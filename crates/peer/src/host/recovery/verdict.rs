@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use group::{Doubt, Refutation};
+use group::{Doubt, Group, Refutation};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Index, PeerId, Version, encode};
 
@@ -76,6 +76,7 @@ impl Host {
     pub(in crate::host) fn hear_refutations(&mut self, env: &mut Env, cell: CellId, refutations: Vec<Refutation>) {
         let up_to = |index| Shortfall { index, ..Shortfall::default() };
         for refutation in refutations {
+            tracing::debug!(%cell, ?refutation, "this disk seems to be old");
             match refutation {
                 Refutation::Signature(index) => self.on_shortfall(env, cell, up_to(index), None),
                 Refutation::Log(holder, index) => self.on_shortfall(env, cell, up_to(index), Some(holder)),
@@ -114,7 +115,8 @@ impl Host {
 
     /// What is known against one replica's disk is known against all.
     pub(in crate::host) fn doubt_disk(&mut self, doubt: Doubt) {
-        self.touch_where(|it| it.group.doubt().is_some_and(|held| held < doubt), |it| it.group.doubt_disk(doubt));
+        let is_news = |group: &Group| group.doubt().is_some_and(|held| held < doubt) || group.is_only_unseated();
+        self.touch_where(|it| is_news(&it.group), |it| it.group.doubt_disk(doubt));
     }
 
     /// The same for old evidence, which counts only against the replicas that it has stopped.

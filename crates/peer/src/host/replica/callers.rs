@@ -11,11 +11,12 @@ use wire::{Contact, Time};
 use super::Replica;
 use crate::message::{Message, RouteTalk};
 use crate::net::Net;
+use crate::routes::directions;
 
 /// A little longer than a neighbour takes to ask again.
 const REMEMBERED_FOR: Duration = Duration::from_secs(15);
 /// The coordinators of four neighbours, and as many others. In a rush, those whose offers wait.
-const MAX_CALLERS: (usize, usize) = (8, 48);
+const MAX_CALLERS: (usize, usize) = (8, 128);
 
 /// Who has lately been told that this member coordinates, and until when that is remembered.
 #[derive(Default)]
@@ -39,11 +40,15 @@ impl Replica {
     pub(super) fn redirect_callers(&mut self, net: &mut Net) {
         self.callers.take_if(|callers| callers.0.last().is_none_or(|&(_, until)| net.now >= until));
         let has_successor = |_: &mut _| self.group.coordinator().is_some_and(|it| it.id != net.me.id);
+        let Some(callers) = self.callers.take_if(has_successor) else { return };
+        let hint = net.hint_of(&self.group);
         // Those of a rush wait for nothing else.
-        let is_backed_up = self.callers.as_ref().is_some_and(|it| it.0.len() <= MAX_CALLERS.0 && net.is_backed_up());
-        for (caller, until) in self.callers.take_if(has_successor).into_iter().flat_map(|it| it.0) {
-            if net.now < until && !is_backed_up {
-                net.send(&caller, Message::Route(self.cell, RouteTalk::Here(net.hint_of(&self.group))));
+        let is_rush = callers.0.len() > MAX_CALLERS.0;
+        let news = if is_rush { directions(net, &hint) } else { (!net.is_backed_up()).then_some(hint) };
+        let Some(news) = news else { return };
+        for (caller, until) in callers.0 {
+            if net.now < until {
+                net.send(&caller, Message::Route(self.cell, RouteTalk::Here(news.clone())));
             }
         }
     }

@@ -39,7 +39,7 @@ use crate::coordinator::{Coordinator, Desk};
 use crate::disk::Waiter;
 use crate::env::Env;
 use crate::net::{Net, Peers};
-use crate::sizes::{CROWD, SMALL_WORLD};
+use crate::sizes::CROWD;
 use crate::{Edit, Note, Rare};
 
 const ENTRY_OVERHEAD: usize = 64;
@@ -260,7 +260,7 @@ impl Replica {
         if self.ousting.ignores(env.net.now, &self.group, from.id) {
             return;
         }
-        self.pacing.hear(&env.net, &message);
+        self.pacing.hear(&env.net, &self.group, from.id, &message);
         self.unanswered_since.take_if(|_| message.is_of_a_coordinator());
         let Some(message) = self.contain(env, |replica, env| replica.vet(env, from, message)).flatten() else { return };
         self.probe_at = self.probe_at.max(env.net.now + PROBE_EVERY);
@@ -288,10 +288,11 @@ impl Replica {
             env.net.rare(self.cell, Rare::ChunkMended);
             let mut holders: Source = self.members().collect();
             holders.ahead = self.group.config().voters().count();
-            // If they lacked it before, a former member or a friend with a copy of the world may not.
             let lost = env.chunks.losses.due(env.net.now, self.cell);
-            let near = env.net.overlay.closest(env.net.key(self.cell), if lost.is_empty() { 0 } else { SMALL_WORLD });
-            holders.holders.extend(near.into_iter().filter(|it| self.group.config().on_peer(it.id).is_none()));
+            if !lost.is_empty() {
+                let others = env.chunks.losses.whom_else_to_ask(&mut env.net, self.cell);
+                holders.holders.extend(others.into_iter().filter(|it| self.group.config().on_peer(it.id).is_none()));
+            }
             lost.into_iter().for_each(|hash| env.chunks.look_again(&mut env.net, hash));
             let me = env.net.me.id;
             env.chunks.gather(&mut env.net, self.cell, &self.chunks(), holders, me);
@@ -440,6 +441,10 @@ impl Replica {
         let stays = self.contain(env, |replica, env| replica.carry_out(env, outputs)).unwrap_or(true);
         if wrote && stays {
             env.disk.wait(Waiter::Replica(self.cell));
+        }
+        // Credit for upkeep, and the end of a goodbye, wait for every write.
+        if self.group.is_waiting_for_disk() || env.net.bundles.manner.is_bundled || env.net.goodbye.is_some() {
+            env.disk.write_now();
         }
         stays
     }

@@ -58,12 +58,16 @@ impl Replica {
         let is_busy = self.coordinator().is_some_and(|it| it.is_heavily_loaded() && !it.awaits_relief);
         let is_coping = self.coordinator().is_some_and(|it| it.copes_by_cascading());
         let starved = self.starved_learner(env.net.now).filter(|_| !is_crowded);
-        let can_spare_any = !is_crowded && self.group.config().voters().count() >= VOTERS_TO_SPARE;
+        // Nobody answers in a learner's place, and its snapshot would be sent again only after many seconds.
+        let can_spare_any = !is_crowded
+            && self.group.config().voters().count() >= VOTERS_TO_SPARE
+            && self.group.role() != Role::Learner;
         let manner = env.net.bundles.manner;
         let is_pressed =
             self.crowd() >= FIRST_GAUGE || self.coordinator().is_some_and(|it| it.awaits_relief || it.relief.is_some());
         let laggards_can_wait =
             manner.is_one_of_many && self.controller.is_some() && !is_pressed && env.net.goodbye.is_none();
+        let write_by = env.net.now + group::WRITE_SLACK;
         for output in outputs.drain(..) {
             if let Output::Send(to, message) = &output {
                 if let Some(receipt) = message.receipt() {
@@ -107,8 +111,8 @@ impl Replica {
                     env.net.send_as(link::Class::Repair, &to, Message::Group(cell, message), Default::default())
                 }
                 Output::Send(to, message) => env.net.send(&to, Message::Group(cell, message)),
-                Output::Put(slot, value) => env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value)),
-                Output::Erase(slots) => env.disk.edit(Edit::Erase { shelf: cell.0, slots }),
+                Output::Put(slot, value) => env.disk.edit_by(write_by, Edit::Put(Key { shelf: cell.0, slot }, value)),
+                Output::Erase(slots) => env.disk.edit_by(write_by, Edit::Erase { shelf: cell.0, slots }),
                 Output::Committed(index, entry) => committed.push((index, entry)),
                 Output::Reset => {
                     self.pin_checkpoint(env);
@@ -124,7 +128,7 @@ impl Replica {
                 }
                 Output::Elected { epoch, handover } => {
                     self.drop_controller(env);
-                    let orphans = if handover { 0 } else { self.crowd() };
+                    let orphans = (!handover).then(|| self.crowd());
                     let lead = Leadership::new(env.net.now, cell, orphans, self.reigns.hold_down());
                     let controller = Controller::new(env.net.now, cell, epoch, lead);
                     self.controller = Some(Box::new(controller));

@@ -228,6 +228,11 @@ impl Replica {
         [self.group.config(), self.group.certified()].iter().any(|it| it.on_peer(peer).is_some_and(|it| it.voter))
     }
 
+    /// News that an admission is committed comes only with the next entry.
+    fn is_member_or_recruit(&self, peer: PeerId) -> bool {
+        self.group.proposed_configs().iter().any(|config| config.on_peer(peer).is_some())
+    }
+
     pub(super) fn has_voted(&self, peer: PeerId) -> bool {
         self.vetting.has_voted(peer) || self.group.is_known_voter(peer)
     }
@@ -359,7 +364,7 @@ impl Replica {
             VettingTalk::Neglects(epoch) if is_voter => self.on_accusation(env, from.id, epoch),
             // One whose removal is being kept from it would take our silence for absence, and then believe the sender alone.
             VettingTalk::Doubt(sender, entries)
-                if is_voter || self.group.config().on_peer(from.id).is_some() || self.vetting.has_voted(from.id) =>
+                if is_voter || self.is_member_or_recruit(from.id) || self.vetting.has_voted(from.id) =>
             {
                 self.on_doubt(env, (from, is_voter), sender, entries)
             }

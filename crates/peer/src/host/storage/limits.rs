@@ -137,7 +137,9 @@ impl Host {
         let more = env.chunks.room_to_pin(chunks);
         // A cell that grows while it is copied is not given up lightly.
         let percent = if self.seats.copying().any(|copying| copying == cell) { RETIRE } else { DECLINE };
-        let fits = self.fits(&env.chunks, percent, more);
+        // At the brim, its spare chunks are counted already.
+        let to_fetch = env.chunks.room_to_fetch(chunks);
+        let fits = !self.is_over(&env.chunks, percent, more) && !self.is_brimful(&env.chunks, to_fetch);
         if !fits {
             self.allowance.too_big.retain(|&(other, _)| other != cell);
             self.allowance.too_big.truncate(MAX_TOO_BIG - 1);
@@ -157,7 +159,9 @@ impl Host {
             return false;
         }
         if let Some(snapshot) = message.snapshot() {
-            let more = wire::encoded_len(message) as u64 + env.chunks.room_to_pin(&snapshot.checkpoint.chunks.to_vec());
+            // Spare chunks that the snapshot names are counted as spare already.
+            let more =
+                wire::encoded_len(message) as u64 + env.chunks.room_to_fetch(&snapshot.checkpoint.chunks.to_vec());
             return more > BULK as u64 && self.is_brimful(&env.chunks, more);
         }
         let cost = |entry| cost_of_entry(env.game, entry);
@@ -290,7 +294,7 @@ impl Host {
         let may_go = |it: &Replica| {
             let is_weaker = |it: wire::Contact| net.vitals(it.id).uplink_kbit / 2 > net.links.own_vitals().uplink_kbit;
             match &it.controller {
-                Some(controller) => it.crowd() < CROWD && !controller.lead.would_strain_any(net, &it.group),
+                Some(controller) => it.crowd() < CROWD && !controller.lead.would_pass_strain_on(net, &it.group),
                 // A crowd's log is passed on by whoever follows it.
                 None => it.crowd() < CROWD || it.group.coordinator().is_none_or(is_weaker),
             }

@@ -6,18 +6,16 @@ use std::time::Duration;
 
 use peer::{Boot, Effect, Input, Origin, Peer};
 use protocol::visit::{DoorRefusal, FromDoor, ToDoor};
-use stage::Endpoint;
+use stage::tcp::{Event, Purpose, Socket, Tcp};
+use stage::{Endpoint, VISITORS_A_DOOR};
 use wire::{Data, Identity, Map, PeerId, Time, World};
 
 use super::json;
-use super::tcp::{Event, Purpose, Socket, Tcp};
 use crate::clock::{self, Clock};
 use crate::host::{CLIENT, Context, Flight, Host, Process};
-use crate::{address, quic};
+use crate::{address, quic, trace};
 
-/// As many as a real door takes on two cores.
-const MOST_VISITORS: usize = 500;
-const PULSE: Duration = Duration::from_secs(1);
+const PULSE: Duration = Duration::from_millis(500);
 const PAGE_SILENCE: Duration = Duration::from_secs(30);
 /// After a pause this long, the page has gone to another door.
 const GIVEN_UP: Duration = Duration::from_secs(4);
@@ -90,12 +88,15 @@ impl Host {
     /// Has a guest's peer do something, and gives it a turn.
     fn with_guest(&mut self, now: Time, port: u16, work: impl FnOnce(&mut Peer, Time)) {
         let Some(door) = self.web.as_mut().and_then(|web| web.door.as_mut()) else { return };
-        let Some(Guest { process, .. }) = door.guests.get_mut(&port).filter(|it| now - it.process.wake <= GIVEN_UP)
+        let Some(Guest { process, socket, .. }) =
+            door.guests.get_mut(&port).filter(|it| now - it.process.wake <= GIVEN_UP)
         else {
             return;
         };
         let reading = process.clock.read(now);
+        trace::enter(now, socket.0);
         process.work(&mut self.processor, now, |peer| work(peer, reading));
+        trace::enter(now, self.line.me);
         door.set_wake(port, now);
     }
 
@@ -114,7 +115,7 @@ impl Host {
                 door.carried.insert(addr, socket);
                 door.callers.insert(socket, Caller::Carried(addr));
             }
-            Event::Called(socket, Purpose::Visit) => {
+            Event::Called(socket, Purpose::Visit | Purpose::Stream) => {
                 let key = Identity::from_secret(secret).simulated(context.network.shortcut());
                 let (world, name, doors) = (door.world.id(), String::new(), Vec::new());
                 tcp.send(
@@ -131,7 +132,7 @@ impl Host {
             },
             Event::Message(socket, message) => match door.callers.get(&socket) {
                 Some(&Caller::Carried(addr)) => self.give(now, addr, &message),
-                Some(Caller::Welcomed(_)) if door.guests.len() >= MOST_VISITORS => tcp.send(
+                Some(Caller::Welcomed(_)) if door.guests.len() >= VISITORS_A_DOOR => tcp.send(
                     now,
                     socket,
                     json(&FromDoor::DoorRefuses { why: DoorRefusal::Full, message: String::new() }),
@@ -179,7 +180,7 @@ impl Host {
         };
         let mut peer = Peer::boot_on(model, Time(0), boot).ok()?;
         peer.allow_stand_ins();
-        peer.enter_by(keeper, keeper, last_login);
+        peer.enter_by(keeper, keeper, last_login, &memory.0);
         peer.handle(Time(0), Input::ClientCame(CLIENT));
         let process =
             Process { peer, clock: Clock::new(now, conditions.clock_rate), wake: now, lab_time: None, account: None };
@@ -223,6 +224,7 @@ impl Host {
         let Guest { process, socket, spoke_at, heard_at, .. } = door.guests.get_mut(&port)?;
         let (reading, mut effects, mut said, mut has_left) = (process.clock.read(now), Vec::new(), Vec::new(), false);
         let mut inputs = Vec::from_iter((now - *heard_at > PAGE_SILENCE).then_some(Input::Leave));
+        trace::enter(now, socket.0);
         loop {
             process.work(&mut self.processor, now, |peer| {
                 inputs.drain(..).for_each(|input| peer.handle(reading, input));
@@ -245,6 +247,7 @@ impl Host {
                 break;
             }
         }
+        trace::enter(now, self.line.me);
         let questions = Vec::from_iter(process.peer.take_questions().into_iter().map(|it| (it.id(), it)));
         said.extend((!questions.is_empty()).then(|| json(&FromDoor::DoorAsks { questions })));
         said.extend(process.peer.take_memory().map(|memory| json(&FromDoor::DoorMemory { memory: Data(memory) })));

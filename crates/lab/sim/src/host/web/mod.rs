@@ -2,17 +2,16 @@
 
 mod door;
 mod page;
-mod tcp;
 
 use std::net::SocketAddr;
 
 use peer::DoorCall;
 use stage::Endpoint;
+use stage::tcp::{Event, Purpose, Socket, Tcp};
 use wire::{Bytes, CARRIER, Time};
 
 pub use self::door::Door;
 pub use self::page::Page;
-use self::tcp::{Event, Purpose, Socket, Tcp};
 use super::{Context, Flight, Host};
 
 /// Beyond all that a router gives out.

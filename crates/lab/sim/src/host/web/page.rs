@@ -5,15 +5,15 @@ use std::time::Duration;
 use api::Reply;
 use judge::Life;
 use protocol::visit::{FromDoor, ToDoor};
+use stage::tcp::{Event, Purpose, Socket, Tcp};
 use stage::{PeerNo, Population};
 use wire::{Data, Hash, Identity, Invite, Loan, PeerId, Time};
 
-use super::tcp::{Event, Purpose, Socket, Tcp};
 use super::{Web, json};
 use crate::clock;
 use crate::host::{Context, Host};
 
-const SILENCE: Duration = Duration::from_millis(2550);
+const SILENCE: Duration = Duration::from_millis(2050);
 const HEAD_START: Duration = Duration::from_millis(500);
 /// The client's, between connections.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -201,7 +201,7 @@ impl Host {
             }
             FromDoor::DoorMemory { memory } => page.memory = memory,
             FromDoor::DoorRefuses { .. } => self.give_up_door(now, Duration::ZERO),
-            FromDoor::DoorWelcome { .. } | FromDoor::DoorPulse => {}
+            FromDoor::DoorWelcome { .. } | FromDoor::DoorOthers { .. } | FromDoor::DoorPulse => {}
         }
     }
 }

@@ -1,0 +1,65 @@
+//! When many have rebooted, the voters that are in reach are heard out.
+
+use std::time::Duration;
+
+use driftmoor_group::{Change, Notable, Role};
+
+use crate::crew::{Crew, seat};
+
+#[test]
+fn a_minority_of_old_disks_waits_for_a_voter_who_knows_better_and_is_only_slower_than_the_rest() {
+    for (all, old, have_the_rest_rebooted) in
+        [("ABCDE", "AB", false), ("ABCDE", "AB", true), ("ABCDEFGHI", "ABCD", false), ("ABCDEFGHI", "ABCD", true)]
+    {
+        let mut crew = Crew::of(all);
+        let (rest, last) = all[old.len()..].split_at(old.len());
+        let backups = Vec::from_iter(old.chars().map(|name| (name, crew.backup(name))));
+        crew.crash(rest);
+        crew.save(&format!("{old}{last}"), "saved");
+        crew.crash(&format!("{old}{last}"));
+        crew.hold(move |letter| last.contains(letter.from));
+        crew.reboot(last);
+        backups.into_iter().for_each(|(name, backup)| crew.restore(name, backup));
+        if have_the_rest_rebooted {
+            crew.reboot(rest)
+        } else {
+            crew.restart(rest)
+        }
+        crew.run_for(Duration::from_millis(1500));
+        crew.release().into_iter().for_each(|letter| crew.deliver(letter));
+        crew.assert_agreed(all);
+        assert!(old.chars().all(|name| crew.has_noted(name, Notable::OldDiskRefuted)), "{all}");
+    }
+}
+
+#[test]
+fn so_it_does_if_that_voter_is_newer_than_the_old_disks() {
+    let mut crew = Crew::of("ABCD");
+    let backups = ['A', 'B'].map(|name| (name, crew.backup(name)));
+    let admit = crew.invite('E', seat('E'));
+    crew.change('A', admit);
+    crew.assert_agreed("ABCDE");
+    crew.change('A', Change::Promote(seat('E')));
+    crew.assert_agreed("ABCDE");
+    crew.run_for(Duration::from_secs(1));
+    crew.crash("CD");
+    crew.save("ABE", "saved");
+    crew.crash("ABE");
+    crew.hold(|letter| letter.from == 'E');
+    crew.restart("CD");
+    crew.reboot("E");
+    backups.into_iter().for_each(|(name, backup)| crew.restore(name, backup));
+    crew.run_for(Duration::from_millis(1500));
+    crew.release().into_iter().for_each(|letter| crew.deliver(letter));
+    crew.assert_agreed("ABCDE");
+}
+
+#[test]
+fn a_voter_that_is_up_and_never_answers_does_not_keep_the_rebooted_waiting() {
+    let mut crew = Crew::of("ABCDE");
+    crew.crash("ABCDE");
+    crew.hold(|letter| letter.from == 'E');
+    crew.reboot("ABCDE");
+    crew.run_for(Duration::from_millis(2500));
+    assert!("ABCD".chars().all(|name| crew.role(name) != Role::Unconfirmed));
+}

@@ -1,0 +1,109 @@
+/** How a visitor's page chooses its next door, among imitated ones and in virtual time. */
+
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { Doors } from "../src/visit/doors";
+import { Key } from "../src/visit/key";
+
+const WORLD = "00".repeat(32);
+const [A, B, C] = ["http://a", "http://b", "http://c"];
+const states = new Map<string, "open" | "full" | "silent">();
+
+class Socket {
+  onmessage: ((event: { data: string }) => void) | null = null;
+  private readonly url: string;
+  private pulse?: ReturnType<typeof setInterval>;
+
+  constructor(url: string) {
+    this.url = url.replace(/^ws/, "http").replace("/door/visit", "");
+    this.say({ type: "door_welcome", world: WORLD, key: WORLD, doors: [...states.keys()] });
+  }
+
+  send(text: string): void {
+    if (JSON.parse(text).type !== "door_visit") return;
+    if (states.get(this.url) === "full") return this.say({ type: "door_refuses", why: "full", message: "no room" });
+    this.say({ type: "hello" });
+    this.pulse = setInterval(() => this.say({ type: "door_pulse" }), 500);
+  }
+
+  close(): void {
+    clearInterval(this.pulse);
+  }
+
+  private say(message: object): void {
+    setTimeout(() => states.get(this.url) !== "silent" && this.onmessage?.({ data: JSON.stringify(message) }), 20);
+  }
+}
+
+/** It is in at A. Gives the doors that have let it in, and grows. */
+async function visitor(urls: string[]): Promise<string[]> {
+  urls.forEach((url) => states.set(url, "open"));
+  const ticket = { world: WORLD, invite: "", name: "Cy", doors: urls, lastLogin: 0, memory: "" };
+  const doors = new Doors({ key: new Key(new Uint8Array(32).fill(1)), ticket, onChange: () => {} });
+  const entered: string[] = [];
+  // As a `Client` does.
+  const connect = () => {
+    const line = doors.open();
+    line.onmessage = () => entered.push(doors.at!.url);
+    line.onclose = () => setTimeout(connect, 250);
+  };
+  connect();
+  await vi.advanceTimersByTimeAsync(1100);
+  expect(entered).toEqual([A]);
+  return entered;
+}
+
+beforeEach(() => {
+  states.clear();
+  vi.useFakeTimers();
+  vi.stubGlobal("WebSocket", Socket);
+  vi.stubGlobal("document", new EventTarget());
+});
+
+afterEach(() => {
+  vi.clearAllTimers();
+  vi.useRealTimers();
+  vi.unstubAllGlobals();
+  vi.restoreAllMocks();
+});
+
+/** For the page's lots. */
+const LUCK = [0, 0.5, 0.999];
+
+test.each(LUCK)(
+  "a page whose door falls silent passes a full one, and is in within three seconds (%f)",
+  async (lot) => {
+    vi.spyOn(Math, "random").mockReturnValue(lot);
+    const entered = await visitor([A, B, C]);
+    states.set(A, "silent").set(B, "full");
+    await vi.advanceTimersByTimeAsync(3000);
+    expect(entered).toEqual([A, C]);
+  },
+);
+
+test.each(LUCK)("it asks again within five seconds at the only other door, which had no room (%f)", async (lot) => {
+  vi.spyOn(Math, "random").mockReturnValue(lot);
+  const entered = await visitor([A, B]);
+  states.set(A, "silent").set(B, "full");
+  await vi.advanceTimersByTimeAsync(2500);
+  states.set(B, "open");
+  await vi.advanceTimersByTimeAsync(2500);
+  expect(entered).toEqual([A, B]);
+});
+
+test.each(LUCK)("it goes back to the door that it lost, if that returns and the others are full (%f)", async (lot) => {
+  vi.spyOn(Math, "random").mockReturnValue(lot);
+  const entered = await visitor([A, B, C]);
+  states.set(A, "silent").set(B, "full").set(C, "full");
+  await vi.advanceTimersByTimeAsync(10_000);
+  states.set(A, "open");
+  await vi.advanceTimersByTimeAsync(5000);
+  expect(entered).toEqual([A, A]);
+});
+
+test("an unlocked phone is back at its door within two seconds", async () => {
+  const entered = await visitor([A, B]);
+  vi.setSystemTime(Date.now() + 60_000);
+  document.dispatchEvent(new Event("visibilitychange"));
+  await vi.advanceTimersByTimeAsync(2000);
+  expect(entered).toEqual([A, A]);
+});
