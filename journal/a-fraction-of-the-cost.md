@@ -85,7 +85,7 @@ Not built: a drafted batch that asks for no acknowledgment, with a request from 
 
 - **"Acknowledgments are mostly of batches."** Those were 1.7 of 12.4. The rest came from a dozen kinds of message.
 - **"Signatures are checked twice."** The cache of proven claims already stops that. What is left is nine voters who each check once.
-- **Two stories of the links "flipped" with the acknowledgments.** Each failed on a third of other seeds with or without the change: [750 and 751](bugs/750-two-lucky-stories.md).
+- **Two stories of the links "flipped" with the acknowledgments.** Each failed on a third of other seeds with or without the change: [750 and 751](bug-750-two-lucky-stories.md).
 
 ## The compiler's settings
 

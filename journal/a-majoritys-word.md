@@ -2,7 +2,7 @@
 
 ## The problem
 
-A player believed its coordinator. One that lied had a client told `saved` for an action that it never proposed ([K49](bugs/k49-one-voters-word.md)). One with faulty memory showed its mistakes for up to two minutes ([K14](bugs/k14-unnoticed-forks.md)).
+A player believed its coordinator. One that lied had a client told `saved` for an action that it never proposed ([K49](bug-k49-one-voters-word.md)). One with faulty memory showed its mistakes for up to two minutes ([K14](bug-k14-unnoticed-forks.md)).
 Both had an expected failure. `264d497d` had asked a second voter, taken silence for consent, and been reverted.
 
 The hard part is the watcher without receipts. They are sent only when that is easy: not before a handshake, for a long batch, on a thin line or across a change of voters. The coordinator's batch made up for all that, and now proves nothing.

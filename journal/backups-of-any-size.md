@@ -67,7 +67,7 @@ The first two seconds of a run go in finding the root and opening the window.
 The command takes about 3.3 KB for each further cell, which would be 700 MB at 200,000. That was not run.
 Ten of the seconds before a founder plays go in waiting for friends.
 
-The second run's stall was [820](bugs/820-an-idle-peer-kept-a-wrong-reading.md). A failing test that we took for a second sighting was [980](bugs/980-spare-chunks-counted-twice.md).
+The second run's stall was [820](bug-820-an-idle-peer-kept-a-wrong-reading.md). A failing test that we took for a second sighting was [980](bug-980-spare-chunks-counted-twice.md).
 
 `backup-day.toml` at 1,000 peers met all its lines on seed 82011: `line_share` 0.79, `copied_share` 0.003, `seen_ms.p99` 114. A seed takes about an hour of one core, and no second was finished.
 Live, with 100 peers, 248 MB, 40 Mbit/s and one kill, `line_share` was 0.72 at a load of 50, with no change to the fetching. So the 0.53 above was most likely the machine's, or its small world's. **`seen_ms.p99` was 252,** and the lab said that its machine had not kept up.

@@ -55,4 +55,4 @@ were passed through. Hosted cells are copied too, by hard links, because a peer 
 Twenty real peers made 17 crossings a second, and two were killed meanwhile. Eight backups took 0.1 to 1.2 s each, and all were whole. Then all peers were killed. Their twenty
 folders together lost nothing. But *one* folder emptied a dozen of its 68 cells, which we had not foreseen: its replicas were up to ten seconds newer than its copies of the rest,
 though those copies alone fitted perfectly. So rolling back came in after all, as the first resort, wherever older copies exist and no cell goes back more than 300 entries.
-(The table above is from before this. Bugs [7](bugs/07-newborn-cell-empties-an-island.md), [8](bugs/08-copies-miss-letters.md) and [27](bugs/27-copies-swamp-uplinks.md) changed this section's design.)
+(The table above is from before this. Bugs [7](bug-07-newborn-cell-empties-an-island.md), [8](bug-08-copies-miss-letters.md) and [27](bug-27-copies-swamp-uplinks.md) changed this section's design.)

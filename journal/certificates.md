@@ -3,8 +3,8 @@
 ## The problem
 
 A host gave up a log on somebody's word: two witnesses', a former member's, or one fellow's `Removed`. Each time that was abused, an exception was added, and the next bug was in
-the exception: [223](bugs/README.md) pushed the true log out of the four that were set aside, [241](bugs/241-returned-seat.md) outwaited a week-long mark, and in
-[243](bugs/243-false-cell-stays.md) a false cell stayed for good. By the end `aside`, `precautions`, `refutations`, `outlived` and `referrals` had some 1,200 lines, and all three bugs still lost saved data.
+the exception: [223](bugs.md) pushed the true log out of the four that were set aside, [241](bug-241-returned-seat.md) outwaited a week-long mark, and in
+[243](bug-243-false-cell-stays.md) a false cell stayed for good. By the end `aside`, `precautions`, `refutations`, `outlived` and `referrals` had some 1,200 lines, and all three bugs still lost saved data.
 
 ## What is signed
 
@@ -61,4 +61,4 @@ Swarm seed 2000684: a lone voter recruited a second, and its disk was set back h
 | Give it no vote until it has them, for up to 8 s | Two of the group's random histories froze. |
 | **The old disk believes its own signature** | Nothing more is sent, but for one signature on the checkpoint as a pair settles. |
 
-One of two voters signs a change only of a configuration that it believes, so it may believe that again. The model has this as a guard, `BelievedPair`. The first version let [a liar borrow the signature](bugs/296-signature-from-another-seat.md).
+One of two voters signs a change only of a configuration that it believes, so it may believe that again. The model has this as a guard, `BelievedPair`. The first version let [a liar borrow the signature](bug-296-signature-from-another-seat.md).

@@ -232,7 +232,7 @@ to lose. Their faults, limits and assertions are the same, but for the count of 
 
 ## What the next reader found
 
-It read each entry from the restored small-world tests to the one above against its diff, and found them as strict as before, but for four. All four are mended since: see [bug 68](bugs/68-weak-and-lucky-tests.md).
+It read each entry from the restored small-world tests to the one above against its diff, and found them as strict as before, but for four. All four are mended since: see [bug 68](bug-68-weak-and-lucky-tests.md).
 
 - The swarm's test of a whole group adds one vote at a time, so it accepts three voters of three branches where five would be allowed. It also counts stale folders as replicas.
 - `after_an_hour_of_churn_…` has its outage and repair after the churn has ended. The churn should end only before the audit.
@@ -378,10 +378,10 @@ It read up to `ab9f1b5`.
 A fifth reader, who wrote none of them, read the changes since `ab9f1b5`. It ran nothing, so its verdicts are by reading.
 
 **What the fourth found weaker has been restored, but for one story.** The swarm no longer excuses a lone voter whose disk still says two, goodbyes that leave only hidden peers, the roster that the last to quit left, or
-votes withheld by a former lineage. Their seeds are still kept, and the peers were mended instead ([154](bugs/154-leaver-told-too-soon.md), [190](bugs/190-forwarder-quits-too-soon.md), [191](bugs/191-stale-lineage.md),
-[192](bugs/192-shed-in-vain.md)). A change in a lost disk's log counts only if its process ended and the change was committed within 1.5 s, and a twin shows that. No voter of a cell that must recover may end outdated.
+votes withheld by a former lineage. Their seeds are still kept, and the peers were mended instead ([154](bug-154-leaver-told-too-soon.md), [190](bug-190-forwarder-quits-too-soon.md), [191](bug-191-stale-lineage.md),
+[192](bug-192-shed-in-vain.md)). A change in a lost disk's log counts only if its process ended and the change was committed within 1.5 s, and a twin shows that. No voter of a cell that must recover may end outdated.
 `groups_keep_five` lets a group be short only just after a report in which it had enough, and its twins include the two cases that had slipped through. Two further allowances were added and taken back whole. What they would
-have hidden of [187](bugs/187-two-branches-share-a-world.md) has an expected failure, as has [194](bugs/194-pair-in-a-large-world.md).
+have hidden of [187](bug-187-two-branches-share-a-world.md) has an expected failure, as has [194](bug-194-pair-in-a-large-world.md).
 
 **`always_on::friends_whom_the_groups_dropped_…` is weaker without ground.** Its lone voter had a line of 3 Mbit/s. Now all have 10, and the limit is 6.5 s. That is a tighter bound on delay, but on a lighter load, and the load
 was not what was wrong. The thin line is the case that once failed, and was mended by having the friends copy from each other. At 3 Mbit/s two copies from the voter take 15 s, so the story could not pass without that. At 10 they take
@@ -391,7 +391,7 @@ was not what was wrong. The thin line is the case that once failed, and was mend
 that both end outdated. So it also covers one loss that was mended long before the other, followed by a peer that is falsely called outdated, as in bug 96. A pair with one lost log is promised to recover. It has no twin:
 `a_pair_is_not_excused_for_one_lost_log` is older, and is decided before this excuse is reached. It should hold only if the second disk went before the first had been replaced and confirmed.
 
-**`given_up::a_loss_that_is_accepted_beside_a_friend_…` had become wrong, and its replacement is slightly weaker.** Since [171](bugs/171-friend-with-a-given-up-history.md) Bo is recruited into the history that went on, so Ann
+**`given_up::a_loss_that_is_accepted_beside_a_friend_…` had become wrong, and its replacement is slightly weaker.** Since [171](bug-171-friend-with-a-given-up-history.md) Bo is recruited into the history that went on, so Ann
 need not coordinate. But the new check takes any epoch above the last that Bo knew, and one election in the history that was given up gives such an epoch. So it would pass if Ann had been drawn into that history, or had dropped
 some cells. It should want every cell that she had before her restart, at no lower an epoch, under a coordinator that says the same.
 
@@ -407,7 +407,7 @@ record until its replica is seen confirmed, and no longer. The twin has a third 
 
 A sixth reader, who wrote none of them, read the changes since `bf2873e`, and commit by commit those to tests that were new since. It ran nothing, so its verdicts are by reading.
 
-**The four stories of thin uplinks in `repairs::` are weaker without ground.** A player had 5 s for each action while the group was repaired, and now has 15. The longest wait that [228](bugs/228-slow-images-never-refill-a-busy-cell.md)
+**The four stories of thin uplinks in `repairs::` are weaker without ground.** A player had 5 s for each action while the group was repaired, and now has 15. The longest wait that [228](bug-228-slow-images-never-refill-a-busy-cell.md)
 records is 7 s, and 15 s is that of the design which it rejects. The median does not see one long wait. The 5 s should come back. A story that then fails should be mended in the peer, or be an expected failure at 5 s beside a copy that allows 8.
 
 **`outages::nor_do_three_or_four` was wrong, but its replacement is weaker than it need be.** Three outsiders hold a branch to a minority, so nine voters are not owed (the ruling on 19). But five at any moment now pass, even if
@@ -418,10 +418,10 @@ recruiting stops there. It should want nine members, of whom at least five vote 
 a cell that has resumed since, and stopped again for another cause. It should be forgotten once a survey shows the cell with a coordinator of a later epoch, or a plateau finds that it answers. The twin needs that case.
 
 **`given_up::he_is_recruited_…` asks more, but has dropped two things.** Its old form wanted Bo recruited while Ann ran on. Now she is restarted first, so it would pass if only that mended it. And once he is recruited nothing bounds her epochs,
-so the two may have deposed each other for a while, as in [196](bugs/196-given-up-voter-takes-the-era.md). A handover is a ground for one more epoch only. It should want him recruited before her restart too, and every cell that she had at an epoch at most one higher.
+so the two may have deposed each other for a while, as in [196](bug-196-given-up-voter-takes-the-era.md). A handover is a ground for one more epoch only. It should want him recruited before her restart too, and every cell that she had at an epoch at most one higher.
 
 **Two scenes were changed where one should have been added, and are slightly weaker.** In the group's `a_bare_majority_resumes_with_one_…` and `so_it_does_if_its_poll_…`, B now waits 20 s alone, so the timing that showed
-[186](bugs/186-marked-voter-of-a-new-pair.md) is no longer run. They should run with no wait as well. The first story of `lost_seats` had nine cells, a goodbye and 15 s, and now has eight, a crash and 12 s. It should run both.
+[186](bug-186-marked-voter-of-a-new-pair.md) is no longer run. They should run with no wait as well. The first story of `lost_seats` had nine cells, a goodbye and 15 s, and now has eight, a crash and 12 s. It should run both.
 
 **The rest is as strict or stricter.** The swarm's excuse for a pair is now as narrow as the fifth reading asked. The expected failures of 21, 155, 176, 187 and 194 pass with their scenes and limits. Two scenes of the audit wanted an answer
 from three voters of six, and now leave a true majority. The fuzzer's seeds must reach their handlers. The story of a forged fellow has longer to set its scene, and asserts more. `lodging::` follows its limit back to 6,000, and the floods
@@ -437,11 +437,11 @@ These were then restored as it prescribed, and pass, but for one demand. With fo
 
 A seventh reader, who wrote none of them, read the changes since `15ad437`, and commit by commit what was removed from stories that were new since. It ran nothing, so its verdicts are by reading.
 
-**`aside::tests::held_logs_are_pushed_out_last_…` is weaker, and by more than its ground.** Four held logs all stayed for a week, and now two of them go. [245](bugs/245-newcomers-lock-the-regulars-out.md) is a ground for the first,
+**`aside::tests::held_logs_are_pushed_out_last_…` is weaker, and by more than its ground.** Four held logs all stayed for a week, and now two of them go. [245](bug-245-newcomers-lock-the-regulars-out.md) is a ground for the first,
 which makes room for a fifth held log, and that loss has its expected failure. But the second is pushed out by a log that is not held, which the old rule just did not keep, and nobody was refused for that.
 The third case should want `[0, 1, 2, 4]`: where four are held, one that is not is dropped, unless it is the first that gave way to a custodian. If the peer needs that log, the case should be an expected failure of 223.
 
-**Three stories of thaws are weaker, with a ground.** Two in `thaws::` and `thawed_pages::a_superseded_replica_is_kept_…` wanted the old replica erased, which [176](bugs/176-seated-peer-is-a-second-witness.md) forbids on a custodian's word.
+**Three stories of thaws are weaker, with a ground.** Two in `thaws::` and `thawed_pages::a_superseded_replica_is_kept_…` wanted the old replica erased, which [176](bug-176-seated-peer-is-a-second-witness.md) forbids on a custodian's word.
 They now want it stopped and set aside, in the same times. But an erased replica could never run again, and this one runs after each start, which none of them tries. `a_cell_resumes_with_all_that_it_saved_…` should then restart
 the late voters, and 120 s later want again that each has given way, that the successor keeps a seat, that the player gets through with its satchel, and that the promises are kept.
 
@@ -462,21 +462,21 @@ The first three were then restored as it prescribed. The story of four stale hos
 
 An eighth reader, who wrote none of them, read the changes since `bc48d47`, and commit by commit what was removed from stories that were new since. It ran nothing, so its verdicts are by reading.
 
-**`partial_losses::adoption::` has lost a case without ground.** The friends came back 0, 1.5, 3 or 8 s apart. With the second fix of [269](bugs/269-adoption-of-a-child-that-cannot-run.md), 1.5 s became 0.5 s, and nothing says that it was wrong.
+**`partial_losses::adoption::` has lost a case without ground.** The friends came back 0, 1.5, 3 or 8 s apart. With the second fix of [269](bug-269-adoption-of-a-child-that-cannot-run.md), 1.5 s became 0.5 s, and nothing says that it was wrong.
 It should run all five. If 1.5 s then fails, that is to be mended in the peer.
 
-**`a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player` is weaker though unchanged.** Since [260](bugs/260-old-copy-outranks-the-played-one.md) the player's first knock dates his avatar, so his home is no longer ahead when his cell stalls,
-and the story would pass without the fix of [248](bugs/248-home-ahead-of-its-avatar.md). Its sibling, `a_crossing_that_ends_between_two_answers_…`, noticed that it had no search, now puts the home ahead by `Lie::MovedSince`, and is as strict.
+**`a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player` is weaker though unchanged.** Since [260](bug-260-old-copy-outranks-the-played-one.md) the player's first knock dates his avatar, so his home is no longer ahead when his cell stalls,
+and the story would pass without the fix of [248](bug-248-home-ahead-of-its-avatar.md). Its sibling, `a_crossing_that_ends_between_two_answers_…`, noticed that it had no search, now puts the home ahead by `Lie::MovedSince`, and is as strict.
 This one should also run with that lie, told after he has sailed, and want a search.
 
-**The judge and `View::permits` have a ground for letting a cell's numbers leap, but are wider than it.** After a loss the rules do leap ([270](bugs/270-item-ids-after-a-loss.md)), and a repeat or any other gap is refused as before.
+**The judge and `View::permits` have a ground for letting a cell's numbers leap, but are wider than it.** After a loss the rules do leap ([270](bug-270-item-ids-after-a-loss.md)), and a repeat or any other gap is refused as before.
 But neither knows the era. So a leap also passes where no loss was accepted, which is every run of the swarm. It hides no lost or doubled item. The swarm's last audit, or the judge until the cell has elected in a later era, should want the next number below 2^52.
 
 **The swarm's excuse for a pair that lost both disks is wider, with a ground, but its twin does not try it.** It now holds if each is outdated or known to be a copy. A known copy confirms nobody, and L6 does not promise that two such disks recover.
 The second must still have gone before the first was mended. But the twin's other case takes only one disk, so it is decided before the new condition, and would pass if that were always true.
 `nor_for_two_old_disks_…` needs a case in which both are put back, one with nothing to show that it is a copy, and the two are kept apart. That must not be excused.
 
-**`long_lineages_take_no_more_room_…` is weaker, with a ground.** Its 1 MB was of all that is passed on, and is now of what is stored. That is the recorded cost of [252](bugs/252-fewer-expulsions-were-kept.md), and
+**`long_lineages_take_no_more_room_…` is weaker, with a ground.** Its 1 MB was of all that is passed on, and is now of what is stored. That is the recorded cost of [252](bug-252-fewer-expulsions-were-kept.md), and
 `lineages_that_share_nothing_…` holds the disk to the bound. But the flood's 200 long lineages used to overfill the set, and now fill a fifth of it, so no test passes on the 13 MB. The flood should also have enough of the longest to overfill it, with the same limits.
 
 **The longer lie in `outsiders::an_honest_peer_that_a_liar_has_seated_…` is as strict.** The old one was wrong: it wanted the attack to succeed within the very 300 s for which a victim believes in the true voters. What is checked afterwards is the same.
@@ -521,7 +521,7 @@ Chance is a likely cause, since the model has not changed. But the range of 2.8 
 a third more on thirty repairs is 32 s, which takes three or four such. Nobody traced them, so they may be a fault of the peer's or the model's.
 They should be traced, or quinn shown to differ as much from itself with the same crashes. Each seed should hold `repair_s.p50` to 20%, and at most one of the four may miss the old bound on the mean.
 
-**`refutations::two_outdated_voters_…` is rightly an expected failure.** Its fix forked honest worlds and was undone ([275](bugs/275-a-word-forks-a-working-cell.md)), which two new stories of `newcomers::` guard.
+**`refutations::two_outdated_voters_…` is rightly an expected failure.** Its fix forked honest worlds and was undone ([275](bug-275-a-word-forks-a-working-cell.md)), which two new stories of `newcomers::` guard.
 Its scene, limits and condition are the same, a scene that is not set fails with other words, and it would turn red once mended. The README's row tells of another scene, though: here the false copy goes to the two who have *kept* their folders.
 
 **All six prescriptions of the eighth reading were carried out,** and no case or limit was lost. The flood's two old cases expel at the same moment as before. `a_home_that_is_ahead_…` wants a search in three of its four new cases, and says so.
@@ -545,8 +545,8 @@ It read up to `ef1b06a`.
 
 ### The audit's last entries, and old disks in half of a group
 
-- **The simulator's audit counts a best log that a majority holds** ([280](bugs/280-finished-transfer-is-called-stuck.md)). It had counted only what a disk notes as committed, which nothing promises. An end of a transfer that only a minority holds is still reported.
-- **`MajorityLost` covers known copies among three or more voters** ([277](bugs/277-two-emptied-of-four.md)), if a fault left no majority of the voters as they were when it struck. Four near cases are still not excused.
+- **The simulator's audit counts a best log that a majority holds** ([280](bug-280-finished-transfer-is-called-stuck.md)). It had counted only what a disk notes as committed, which nothing promises. An end of a transfer that only a minority holds is still reported.
+- **`MajorityLost` covers known copies among three or more voters** ([277](bug-277-two-emptied-of-four.md)), if a fault left no majority of the voters as they were when it struck. Four near cases are still not excused.
 
 Both expected failures are now scenarios in `tests/failed/`, unchanged.
 
@@ -558,7 +558,7 @@ Both expected failures are now scenarios in `tests/failed/`, unchanged.
 
 ### The swarm's rule for the DHT (278, 279)
 
-A world now also gets the model of the DHT for its recovery if no open peer could be called at any moment since a running newcomer came (`swarm/src/shut_out.rs`). [279](bugs/279-four-voters-among-thirty.md) says why
+A world now also gets the model of the DHT for its recovery if no open peer could be called at any moment since a running newcomer came (`swarm/src/shut_out.rs`). [279](bug-279-four-voters-among-thirty.md) says why
 no peer could do without. Recovery is still demanded. Seed 2000684 does not come under the rule, and passes by a fix in the peer. The two expected failures in `seeds.rs` became one plain test of both seeds, and the shrunk scenario moved to `tests/failed/`.
 
 ### A key that is offline is not known to stay (288)
@@ -583,7 +583,7 @@ A twelfth reader found that the helper of `forecasts::` no longer compared the w
 
 - **The judge** counts one more kind of cell as frozen at the end: no open peer has a process, a majority of two or more runs, and fewer than a majority of the running voters are behind
   anything but a symmetric router. A transfer to or from such a cell is no longer `stuck_transfer`, and its silence at a live audit is no longer `vanished`. Its simulated audit is judged as
-  before, and it now misses a limit on `frozen`, which it used to pass. [293](bugs/293-delivered-transfer-has-not-ended.md) says why no peer could do better.
+  before, and it now misses a limit on `frozen`, which it used to pass. [293](bug-293-delivered-transfer-has-not-ended.md) says why no peer could do better.
 - **The swarm** starts one open peer for the recovery if the judge finds such a cell. It waives nothing for it, and its limits, timing, workload and seeds are the same. With that peer running,
   the judge's new rule no longer applies, so a transfer that is still open fails the seed.
 - `a_delivered_transfer_ends_at_its_source_in_a_world_with_thaws` was expected to fail. Renamed, it demands that the same seed passes with no excuse.
@@ -836,7 +836,7 @@ A second reader went through each of these.
 | `custodians::a_stranger_does_not_pass_for_a_cell_that_has_gone_silent_…` | The test. It killed the peer that it then lied to. It uses `world_apart`. No second reader yet. |
 | `custodians::a_log_that_only_its_own_…` | It was passing, and its earlier failure was not traced. The voter whose chunks it drops was the root's coordinator, which `world_apart` rules out. Same assertions. No second reader yet. |
 | `custodians::…under_way` | The test. It raced the followers' disks. Now one removal ends before the next begins, and the coordinator's packets that tell of the second are dropped, as are those that would recruit or hand over. Stricter: the four must not have logged it. Cutting off only those four failed, since followers pass entries on, and with all cut off nothing was proposed. The scene is set in seven of eight other seeds. In 103 it is not: the coordinator begins a handover there. No second reader yet. |
-| `custodians::founders_that_vanish_…` | The test. In another cell its five founders were five of the root's nine voters, so it destroyed the custodian that six had promised to: [bug 21](bugs/21-waiting-for-a-custodian.md). With two of them back the cell resumed in time; one is too few, since it has rebooted. It now passes over a founder that the root's majority needs, demands that the root runs, and is told of both cells. Still five founders and 90 s. No second reader yet. |
+| `custodians::founders_that_vanish_…` | The test. In another cell its five founders were five of the root's nine voters, so it destroyed the custodian that six had promised to: [bug 21](bug-21-waiting-for-a-custodian.md). With two of them back the cell resumed in time; one is too few, since it has rebooted. It now passes over a founder that the root's majority needs, demands that the root runs, and is told of both cells. Still five founders and 90 s. No second reader yet. |
 
 Another reader found the rows for `custodians`, and the change of visitors in `wards`, as strict or stricter, but for two. `a_log_that_only_its_own_…` is **weaker:** it no longer covers a sole holder who coordinates the root.
 `founders_that_vanish_…` is narrower, with reason. The excuse around a wipe still takes any reboot after it.
@@ -849,7 +849,7 @@ A second reader, a model, read these changes and ran nothing.
 | --- | --- |
 | `launcher.test.ts`, both `restores.rs`, `--anyway` in the backups' setup, `orders.py`, the lab's liar, `keeps_chat`, the loopback's decoder | As strict, or stricter. |
 | `a_cell_that_outgrows_most_of_its_hosts_…` demands the refusal of nine in ten of everybody's last 135 writings, and no longer of one writer's 80. Ten of those 80 were saved. | **A looser count.** The reader asked for the old limit, or for a check that what is saved has room. The test now checks each limited host's chunks and records against its limit after every writing. Nobody has read that addition. |
-| `a_lost_cell_excuses_…` expects a player whose home is lost to play, by [346](bugs/346-frozen-home-locks-a-player-out.md). | Stricter on the product. It needs a case in which no host of the home survives, and the swarm's waiver should excuse only that. |
+| `a_lost_cell_excuses_…` expects a player whose home is lost to play, by [346](bug-346-frozen-home-locks-a-player-out.md). | Stricter on the product. It needs a case in which no host of the home survives, and the swarm's waiver should excuse only that. |
 | `manual.rs` lets a known issue's test be "none yet". | **Weaker.** Over 25 rows say so. |
 | Nine tests of the store's log damage unpadded logs. | **Weaker,** since commits are now padded. They need padded variants. |
 | K50's expected failure tries once after 15 s. | Stricter about the cause, but it has no deadline once mended, and its message names 46. |
@@ -931,7 +931,7 @@ A second reader (a model), which wrote none of these changes, judged them from t
 
 | test | was the old one wrong? | verdict | owed |
 | --- | --- | --- | --- |
-| `followers::a_follower_brings_only_the_expulsions_…` (now `one_who_was_away_…`) and `one_who_follows_by_an_invite_…` became expected failures. | No, and their scenes stand. | **A regression, openly recorded.** [469](bugs/469-old-worlds-expulsion.md) was reopened to mend 468, 506 and 507. The two new passing tests cover only a signer who was online. | Mend 469. |
+| `followers::a_follower_brings_only_the_expulsions_…` (now `one_who_was_away_…`) and `one_who_follows_by_an_invite_…` became expected failures. | No, and their scenes stand. | **A regression, openly recorded.** [469](bug-469-old-worlds-expulsion.md) was reopened to mend 468, 506 and 507. The two new passing tests cover only a signer who was online. | Mend 469. |
 | `followers::a_moderator_who_has_ruled_again_…` demanded just the earlier ban, and now any list that has it. `succession::tests::earlier_rulings_on_a_page_…` is deleted. | The first, no. The second only where it demanded that an earlier ban be dropped. | **Looser.** An absent signer's later ban is now brought, and no test shows it. `standings::` checks a giver's ban, and signing anew. | An expected failure with the old equality. |
 | `letters::an_export_tells_of_letters_…` is replaced by `a_waiting_letter_moves_…`. | In part: letters no longer stay behind. | Stricter on the harm. But the note is still printed, says to copy the whole line, and **is not checked.** | Assert it in the new test. |
 | `Sim::voters` and the swarm pass over a made-up key, where they panicked. | A panic was the wrong report, but it did fail the seed. | **Looser.** The swarm looks for such a voter only at the end, so one that voted for a while passes, in a group of any size. | Fail on it at any time, unless the cell is excused. |
@@ -943,7 +943,7 @@ A second reader (a model), which wrote none of these changes, judged them from t
 
 | test | verdict |
 | --- | --- |
-| `waiting::a_player_whose_friends_vanish_…` expects two of two, and not one. | Justified, and as exact. One would do in this scene, but the peer cannot tell it from [370](bugs/370-the-wrong-friend.md), where one does not. |
+| `waiting::a_player_whose_friends_vanish_…` expects two of two, and not one. | Justified, and as exact. One would do in this scene, but the peer cannot tell it from [370](bug-370-the-wrong-friend.md), where one does not. |
 | `stalls::…_though_one_of_them_has_rebooted` has five peers. | Sound. Its old scene is now an ordinary test, with the same check. |
 | `views::a_client_that_resumes_…` has four peers. | Sound. The lie that set its scene no longer works among more. The assertions are the same. |
 | The swarm's successor counts `traced_cells` as outdated. | As strict: the two sets together are the old one. But it does not check the new claims, that a traced cell keeps its other items and a set-back cell its writings. |
@@ -960,7 +960,7 @@ A second reader (a model), which wrote none of these changes, judged them from t
 
 ## A seed that became an expected failure
 
-No second reader yet. `seeds::worlds_under_earlier_rules_…` leaves out seed 70000000005, which is now the expected failure of [535](bugs/535-item-missing-after-crashes.md). It demands the other 35 as before.
+No second reader yet. `seeds::worlds_under_earlier_rules_…` leaves out seed 70000000005, which is now the expected failure of [535](bug-535-item-missing-after-crashes.md). It demands the other 35 as before.
 
 ## Rivals, and cells with no voter online
 
@@ -1031,11 +1031,11 @@ No second reader yet. `rivals::rivals_who_swap_invites_without_the_news_can_stil
 `cuts::a_coordinator_cannot_put_an_image_of_its_own_into_a_backup` first demanded that no image at all be believed. In one world the liar handed its cell over after twelve refused lies, and its successor gave a true image.
 It now tells the two apart by the image's index, and demands that the lie was told. No second reader yet.
 `a_round_of_copying_ends_in_time_though_fetches_are_slow` lost its half about backups, which no longer go in rounds.
-The card's test "beside Follow, a card waits for nobody" demanded what [568](bugs/568-rehearsal.md) calls a bug, and now demands the opposite.
+The card's test "beside Follow, a card waits for nobody" demanded what [568](bug-568-rehearsal.md) calls a bug, and now demands the opposite.
 
 ## Founding from a backup beside a running world
 
-No second reader yet. That now [takes consent](bugs/568-rehearsal.md), so the process tests of `collections::`, `inheritance::`, `losses::` and `successors::` that found from a backup give `--even-if-running`. Their checks are the same.
+No second reader yet. That now [takes consent](bug-568-rehearsal.md), so the process tests of `collections::`, `inheritance::`, `losses::` and `successors::` that found from a backup give `--even-if-running`. Their checks are the same.
 
 ## After the merges for protocol 24
 
@@ -1049,8 +1049,8 @@ No second reader yet. That now [takes consent](bugs/568-rehearsal.md), so the pr
 
 No second reader yet.
 
-- `copies::a_letter_reaches_every_friends_copies_…` looked for each letter's plain words in every folder. Letters are [now sealed](bugs/563-sealed-letters.md), so it looks for their exact sealed words.
-- The page's `so it does into a successor on the same machine…` now demands, and answers, the question that the launcher [asks on purpose](bugs/568-rehearsal.md) if that world is on the machine. Its check is the same.
+- `copies::a_letter_reaches_every_friends_copies_…` looked for each letter's plain words in every folder. Letters are [now sealed](bug-563-sealed-letters.md), so it looks for their exact sealed words.
+- The page's `so it does into a successor on the same machine…` now demands, and answers, the question that the launcher [asks on purpose](bug-568-rehearsal.md) if that world is on the machine. Its check is the same.
 ## Scenes that rested on who coordinates
 
 No second reader yet. Seeds, limits and the checks of the outcome are the same.
@@ -1061,15 +1061,15 @@ No second reader yet. Seeds, limits and the checks of the outcome are the same.
 | `short_cuts::a_traveller_asks_for_the_view_…`, and the three that share its scene | The destination changed hands in the two seconds after the traveller's visit, so the source named its former coordinator. Then the traveller needs `Assign`, which the story loses. It now visits again after such a handover. |
 | `forged_thaws::a_true_thaw_…`, an expected failure | It waited until the custodian had seen every founder wake. Two honest voters are among the founders, raise `forked` at the made-up log, and never do. It now waits until the successor runs, and fails on the same check. |
 | `slow_clocks::so_does_one_whose_clock_has_long_run_…`, an expected failure | None of its four phases was late any more. It tries those and twelve more, and one is. |
-| `repairs::a_busy_cell_on_the_thinnest_uplinks_replaces_four_voters`, `a_cell_whose_play_fills_the_lines_…` | **A regression, and neither test was wrong.** Their scenes and checks stand. Both are expected failures of [631](bugs/631-words-on-thin-lines.md). |
-- Marbles' `the_second_release_rolls_through_a_world_of_the_first` demanded that yards switch when two of three voters have updated, which [is now held back](bugs/560-too-old-is-absent.md).
+| `repairs::a_busy_cell_on_the_thinnest_uplinks_replaces_four_voters`, `a_cell_whose_play_fills_the_lines_…` | **A regression, and neither test was wrong.** Their scenes and checks stand. Both are expected failures of [631](bug-631-words-on-thin-lines.md). |
+- Marbles' `the_second_release_rolls_through_a_world_of_the_first` demanded that yards switch when two of three voters have updated, which [is now held back](bug-560-too-old-is-absent.md).
   It demands that refusal, and then has a fourth friend join with the second release. Its other checks and its time limit are the same.
 - The audit's "it holds no key" took 24 zero bytes of the key file's padding for a piece of the key, and a backup now has such a run. No other piece was in it. It passes over that one piece.
 - The audit's scene `backup` gives `--partial` if `backup` did not exit with 0, since a partial file is now refused without it. That scene was not run again.
 
 ## A look is no wish to move that are now expected to fail
 
-No second reader yet. Their seeds, limits and checks are the same. [Both are open](bugs/621-an-upload-passes-for-a-sag.md).
+No second reader yet. Their seeds, limits and checks are the same. [Both are open](bug-621-an-upload-passes-for-a-sag.md).
 
 - `crowds::a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload` (621).
 - `rushes::a_rush_on_hosts_whose_lines_have_sagged_unseen_…` (622).
@@ -1084,7 +1084,7 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
   The talker now walks in spells of three seconds, until one ends with the coordinator that it began with.
 - `thaws::a_promise_that_arrives_after_its_release_…`: the root handed over between the recording and the playback, so the packets went to a former coordinator and no thaw began.
   All are still played, and those for the old coordinator now go to the present one too.
-- `starved::a_crowd_does_not_bury_…` is expected to fail ([623](bugs/623-a-starved-crowd-stays-behind.md)). It checks the promises before the shares.
+- `starved::a_crowd_does_not_bury_…` is expected to fail ([623](bug-623-a-starved-crowd-stays-behind.md)). It checks the promises before the shares.
 - Seed 41000000003 of the swarm's worlds with hundreds of cells passed before the merges, and now ends with six voters of seven in a cell. It is an expected failure of its own (607), with the same limits. With eight minutes of settling it recovers, so it is slow and not stuck. The cause is not traced.
 
 ## Voters no longer dial ahead
@@ -1125,7 +1125,7 @@ No second reader yet.
 | `many_cells::after_all_have_rebooted_…`, `so_it_does_…` and `the_death_of_…` | Shorter limits, and a cell that is asked for must commit in 3 s. | Stricter only. |
 | The expected failure of 607, seed 41000000003 | Back among the seeds of `worlds_of_hundreds_of_cells_recover_on_thin_lines`. | It passes with the same limits. |
 | The two expected failures of 483 and 484 in `many_cells` | Now ordinary tests. | They pass unchanged. |
-| The swarm's `every_voter_catches_up_after_…` and `worlds_with_a_far_voter_…` | The first is an ordinary test, and the second allows no failure. | Stricter only: [533](bugs/533-voter-behind-after-a-burst.md) is mended. |
+| The swarm's `every_voter_catches_up_after_…` and `worlds_with_a_far_voter_…` | The first is an ordinary test, and the second allows no failure. | Stricter only: [533](bug-533-voter-behind-after-a-burst.md) is mended. |
 | `cuts::assert_whole` | Stricter: it judges the successor that is made a cell at a time too. The backups in those stories ask as many questions at once as the command does, not 16. |
 
 ## Copying beside a bandwidth probe
@@ -1171,7 +1171,7 @@ No second reader yet. Neither change followed a failure: see [counting items](co
 
 No second reader yet.
 
-- The swarm's test of liars no longer excuses seed 1700000023. In any run with a liar it now accepts an alarm of two histories [that the disks bear out](bugs/737-a-true-alarm.md).
+- The swarm's test of liars no longer excuses seed 1700000023. In any run with a liar it now accepts an alarm of two histories [that the disks bear out](bug-737-a-true-alarm.md).
 - `twins::nor_does_one_that_stood_in_…` and two stories of `slow_clocks` were expected failures, and now demand more. The story of late events took its scene for set if they were two seconds late, and the mark may now come sooner.
   It demands that they be half as late as it has made them. Its limit of five seconds is the same.
 - The expected failure of 532 took the coordinator of the 25th second, which now hands over in the 28th, before it has told the lie that matters. It takes that of the 60th, and checks that the lie was told.
@@ -1250,7 +1250,7 @@ No second reader yet.
 
 | test | change, and why |
 | --- | --- |
-| `repairs::a_busy_cell_on_the_thinnest_uplinks_…`, both | **A regression, and neither test was wrong.** Their seeds, scenes and limits stand. They are expected failures of [631](bugs/631-words-on-thin-lines.md). |
+| `repairs::a_busy_cell_on_the_thinnest_uplinks_…`, both | **A regression, and neither test was wrong.** Their seeds, scenes and limits stand. They are expected failures of [631](bug-631-words-on-thin-lines.md). |
 | `many_cells::when_eleven_come_back_…` | **Its joins took 5.15 s, for a limit of 5,** and 2.8 to 6.9 s on seeds 2 to 5. That check, unchanged, is now an expected failure of 575. The rest of the story allows the joins 10 s, which now count towards its 90. |
 | `repairs::so_does_one_whose_players_leave_nothing_…` | This expected failure passed by chance. It now demands the same at three rates. |
 | `floods::`, all | The scene waited 45 s for the cell to find its best coordinator, and that handover now comes in the 50th second. It waits 75. The floods and limits are the same. |
@@ -1264,12 +1264,12 @@ No second reader yet.
 
 | test | change |
 | --- | --- |
-| `twins::nor_does_one_that_stood_in_…` and `nor_if_the_first_has_rebooted_…` | Expected failures, with the same seeds and limits. Their mend [lost saved actions](bugs/433-second-machine-freezes-cells.md#the-sittings-went-out-again), and is gone. So are its five guards in the model, and `Poll Sittings` in `gate_tests`. |
+| `twins::nor_does_one_that_stood_in_…` and `nor_if_the_first_has_rebooted_…` | Expected failures, with the same seeds and limits. Their mend [lost saved actions](bug-433-second-machine-freezes-cells.md#the-sittings-went-out-again), and is gone. So are its five guards in the model, and `Poll Sittings` in `gate_tests`. |
 | `twins::but_a_disk_that_goes_back_…` | It no longer asks that every cell answers midway, which is that freeze. What it asks of the old disk is the same. |
 | `custodians::so_it_does_if_that_one_has_a_change_of_voters_under_way` | The cell changed hands during the first removal, so the second was withheld at the wrong peer, and five followers logged it. The story now waits for a coordinator that stays, and checks that it has. It fails as K27 says. |
 | `forged_thaws::nor_while_its_group_is_frozen` | **K51 is not mended.** The forged successor ran within 15 s, at version 0 where the cell had reached 12. But the story waited for the custodian to see all founders awake, which took 65 to 70 s of its 60. It now also counts a successor that runs, which is stricter. |
 
-**The swarm's `worlds_with_a_liar_…` met a regression, and was not wrong.** Eleven worlds did not recover, where it allowed six. That bound, on the same small worlds, is now an expected failure of [K56](bugs/k56-worlds-with-a-liar.md#more-of-them-stay-broken). The other checks stand.
+**The swarm's `worlds_with_a_liar_…` met a regression, and was not wrong.** Eleven worlds did not recover, where it allowed six. That bound, on the same small worlds, is now an expected failure of [K56](bug-k56-worlds-with-a-liar.md#more-of-them-stay-broken). The other checks stand.
 
 ## The late changes, read again
 
@@ -1298,7 +1298,7 @@ The mend for unseating does let a replica vote where `f4146539` would not. One o
 It still needs a twin that was itself doubted, the other voter's answer as a witness, a poll, and a log that ends where it did. A copied or outdated disk, a later entry, or new evidence in any cell ends the excuse, and a lone voter never gets it.
 **The reader found no way to lose a save by it** that an `Unproven` disk did not have before. That is a reading, and no proof:
 
-- No model was changed for the wider rule, and no story is named for it or for `Repute::Unseated`. By [433's entry](bugs/433-second-machine-freezes-cells.md#the-sittings-went-out-again) it rests on 42 random seeds, whose test looks only for freezes.
+- No model was changed for the wider rule, and no story is named for it or for `Repute::Unseated`. By [433's entry](bug-433-second-machine-freezes-cells.md#the-sittings-went-out-again) it rests on 42 random seeds, whose test looks only for freezes.
 - That entry's "any evidence against the disk ends that" is a little too strong. Hearsay that the disk has heard before goes through `uphold_verdict`, which passes over a replica that is already `Contested`, as it did at `f4146539`.
 - `twins::no_cell_stays_frozen_however_two_machines_come_and_go` claims more by its name than is now true.
 
@@ -1327,7 +1327,7 @@ It still needs a twin that was itself doubted, the other voter's answer as a wit
 
 | test | change |
 | --- | --- |
-| `repairs::a_busy_cell_on_the_thinnest_uplinks_…`, both, and `so_does_one_whose_players_leave_nothing_…` | Ordinary tests, with the same scenes, seeds and limits ([631](bugs/631-words-on-thin-lines.md#both-pass-again-on-five-seeds)). |
+| `repairs::a_busy_cell_on_the_thinnest_uplinks_…`, both, and `so_does_one_whose_players_leave_nothing_…` | Ordinary tests, with the same scenes, seeds and limits ([631](bug-631-words-on-thin-lines.md#both-pass-again-on-five-seeds)). |
 | `many_cells::eleven_who_come_back_…` | The same ([575](upkeep.md#eleven-who-come-back-575)). `when_eleven_come_back_…` allows the joins 5 s again, for 10. |
 | `collections::a_friends_false_copy_…` | It wrote the false copy into a running peer's folder, where a round of copying could write over it. The peer is now down meanwhile. This was read, and not seen. |
 | `punching::a_guest_behind_…`, both | The kernel's count of a router's entries includes lapsed ones for some seconds. So when a round of guesses missed, as 17 in 1,000 do, the next could be added to it. With the first round dropped on purpose, that gave 1,442 in one run of four. The table is now listed first, which removes them: at most 1,037 in four such runs. The bound is the same, and so is the wait of 90 s: such a guest was in play after 48 to 63. Two misses in a row, 3 in 10,000, would still outlast it. |

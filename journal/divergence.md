@@ -67,8 +67,8 @@ An alarm is a violation in the lab, so every run also tests for false ones. Seed
 
 ## Left
 
-- A replica that is many hundreds of elections behind may be overwritten unchecked: [bug 82](bugs/82-forks-from-long-ago.md).
+- A replica that is many hundreds of elections behind may be overwritten unchecked: [bug 82](bug-82-forks-from-long-ago.md).
 - A player misses a longer history that branched off after its last welcome. Chaining the batches of events would close that, for four
   bytes in every packet to every watcher.
-- One history of a cell can still send an avatar that the other has too. Only [numbers that are given out twice](bugs/78-reused-transfer-numbers.md) are checked.
+- One history of a cell can still send an avatar that the other has too. Only [numbers that are given out twice](bug-78-reused-transfer-numbers.md) are checked.
 - Alarms are not kept on disk. A fork is found again whenever its two sides next meet.

@@ -67,7 +67,7 @@ Two evenings of 40,000 peers, a night of 8,000, and a storm that still has only 
 | **a year** | | | | **5.9 (0.13 to 61)** |
 
 The doubling that we feared is not there: three voters short, the night's groups spent 1.1 times what the formula says. But **84% of its figure comes from
-its slowest thousandth of repairs,** and ten seats that were never filled are not counted at all. So those are what to mend, before the size of a group: the one that we traced was the simulator's own fault ([bugs.md](bugs/README.md)).
+its slowest thousandth of repairs,** and ten seats that were never filled are not counted at all. So those are what to mend, before the size of a group: the one that we traced was the simulator's own fault ([bugs.md](bugs.md)).
 
 With that mended and a storm of 40,000 (`9f50a48`), the night gives 3.2 (0.1 to 33), of which 47% is from its slowest thousandth, and the storm 0.3 (0.16 to 0.6). A year is **3.5 (0.28 to 34).**
 

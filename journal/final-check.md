@@ -24,7 +24,7 @@ Three builds of the same day had 520 more large seeds, 1,600 small, 60 thawing a
 | 2094000042 (1074) | `824b31a3` | Cell 2 has one voter, in a world with routers. |
 | 41094000007, 40094000002 (1074) | `824b31a3` | Among hundreds of cells on thin lines, after reboots, one cell has only half of its voters running with its data. |
 | 50094000003 | `824b31a3` | An overloaded cell refuses with `no_majority` before any fault. It looks like the next. |
-| 51092000001 | `e183f359` | The same, which is [631](bugs/631-words-on-thin-lines.md). |
+| 51092000001 | `e183f359` | The same, which is [631](bug-631-words-on-thin-lines.md). |
 | 11093000004 (1073) | `7e1c2b01`, `824b31a3` | Cell 0 becomes a pair as two friends quit and one of the pair vanishes. That one reboots at once, yet no coordinator is elected in the minute before the other's disk is wiped. |
 | 1093000028 | `7e1c2b01`, `824b31a3` | One action is refused as `overloaded`, a second after all three peers were restarted. |
 
@@ -53,5 +53,5 @@ The aim was fewer mechanisms, and **there are more.** These are lines that are n
 ## What we learned
 
 - **A mend of the restart rule needs a reader, and then another.** The last call mended one fork. A second reader found that it missed peers with many cells, and a third that it missed a voter named by a fetched log. Its model had neither.
-- **Run the tests on real processes before a change to applying entries lands.** Only one of those showed that [passing over nonsense](bugs/k56-worlds-with-a-liar.md#why-it-went-out-again) also passes over a damaged save.
+- **Run the tests on real processes before a change to applying entries lands.** Only one of those showed that [passing over nonsense](bug-k56-worlds-with-a-liar.md#why-it-went-out-again) also passes over a damaged save.
 - **Price the final check first.** We took a large seed for half of its cost, and the seeds shared the machine with two runs of all tests.

@@ -28,7 +28,7 @@ Test: `routers::whichever_friend_is_the_only_one_online_…`.
 tell it that it is hidden. This one read the record at 124 s and next at 158, and was confirmed a second later.
 
 **The fix.** A peer that is alone, and has no cell that runs, searches as often. That is four times the DHT traffic while it waits. Somebody who plays alone pays nothing more.
-Writers of the record still overwrite each other ([286](bugs/286-slow-way-in-by-the-dht.md)), which kept the open peer out of it for half a minute here.
+Writers of the record still overwrite each other ([286](bug-286-slow-way-in-by-the-dht.md)), which kept the open peer out of it for half a minute here.
 
 Test: `routers::a_restarted_symmetric_peer_…`.
 
@@ -80,8 +80,8 @@ Seeds 2000921125 and 921475 were [traced later](more-fresh-seeds.md).
 
 ## A player who can reach nobody
 
-**Seed 2000910436** is simpler than [235](bugs/235-no-open-peer-left-to-call.md). No open peer ran at all, so no packet could pass between a player behind a symmetric router and anybody else.
-As for [293](bugs/293-delivered-transfer-has-not-ended.md), that excuses nothing. The groups must be whole and all other players must act. Only then is one open peer started, and that player must act too.
+**Seed 2000910436** is simpler than [235](bug-235-no-open-peer-left-to-call.md). No open peer ran at all, so no packet could pass between a player behind a symmetric router and anybody else.
+As for [293](bug-293-delivered-transfer-has-not-ended.md), that excuses nothing. The groups must be whole and all other players must act. Only then is one open peer started, and that player must act too.
 
 With the timing of these fixes, **seed 910473** became 235 itself. The newcomers got in without the DHT, so the swarm no longer turned it on. The symmetric voter had crashed 23 ms after the first of them came, and all older open peers had left.
 Such a world now gets the DHT for its recovery, and no excuse (`swarm/src/hermits.rs`). The rule goes by the lab's own record of who ran when, so a peer that forgets an open one still fails.

@@ -11,7 +11,7 @@ Only worlds of under 40 peers kept a set by themselves, and under heavy travel n
 | Where there is no cut and no vector clock, it goes back to the images of one number. | A cell that is in no folder empties no other, in 50 histories of 50. Without images over 100 of their 250 other cells were emptied. |
 | In a world of 40 or more, the founder's peer and the root's coordinator take a cut into `copies/` (`node/src/backup/fresh_set.rs`). | There are images at all, at most five minutes old up to 300 cells, and 33 minutes at 2,000. A cell that loses all its hosts is in two more folders. |
 | A small world's peer does the same once a cell has been held back at one place for two minutes. | A bound on the age of its set. No run has been seen to need it. |
-| `refound` asks the cells that still run for their copies, and not only the friends in reach. | Cells that no friend in reach hosts, and [a guard against false copies](bugs/k63-false-copies.md). |
+| `refound` asks the cells that still run for their copies, and not only the friends in reach. | Cells that no friend in reach hosts, and [a guard against false copies](bug-k63-false-copies.md). |
 
 `images::folders_whose_logs_have_no_cut…` has 50 histories of six cells without vector clocks. A backup is 1,520 steps old, and the last cut 320. Half of the cells' folders end 20 steps after that cut.
 Of the 18,418 events since the backup, a successor keeps **4% without the images, and 81% with them**. Each is a cut by the judge of `survival`, so nothing older is lost.

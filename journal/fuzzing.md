@@ -68,8 +68,8 @@ Measured on a busy machine, so only the ratios mean much.
 
 ## With every kind of message
 
-After [bug 66](bugs/66-fuzzer-played-no-action.md), each of the eight targets that a remote peer or a client can reach ran for 29 minutes and then for 33, on a busy machine. `peer` took
-only 1.2 million inputs in all, and found [one overflow](bugs/139-unsound-append.md). The others found nothing.
+After [bug 66](bug-66-fuzzer-played-no-action.md), each of the eight targets that a remote peer or a client can reach ran for 29 minutes and then for 33, on a busy machine. `peer` took
+only 1.2 million inputs in all, and found [one overflow](bug-139-unsound-append.md). The others found nothing.
 
 ## Past the signatures
 

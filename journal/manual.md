@@ -16,7 +16,7 @@ and most of PERFORMANCE.md was older than the code.
 | TESTING | TESTING, CHECKER, LIVE, BREAKDOWN, SCENARIOS' gate, swarm and tracing, and INSTALL's account of Wine |
 | GAME, GUARANTEES, KNOWN-ISSUES, PERFORMANCE, PROTOCOL, SCENARIOS | The same. |
 | `results/README.md` | RESULTS, with its plots |
-| [The excuses](bugs/k90-excuses.md#the-swarms-exact-terms) | The exact terms of the swarm's excuses |
+| [The excuses](bug-k90-excuses.md#the-swarms-exact-terms) | The exact terms of the swarm's excuses |
 
 Doors are with running a world, since a founder sets one up and a visitor needs no manual. SCENARIOS stays a page of its own, as PROTOCOL does, because both are specifications.
 
@@ -44,7 +44,7 @@ It had held that going further would drop limits and formats. That was true only
 | TESTING and SCENARIOS move the lab's inner workings to [its README](../crates/lab/README.md). | 3,200 |
 | The four pages for players and owners state rules, and leave options to `--help` and corners to [the fine print](fine-print.md). | 4,400 |
 | EXTENDING leaves optional calls to the `game` crate, and the page's map to `web/README.md`. | 1,100 |
-| KNOWN-ISSUES merges bugs that look alike to a player. [The causes](bugs/open.md) are here now. | 1,000 |
+| KNOWN-ISSUES merges bugs that look alike to a player. [The causes](open-bugs.md) are here now. | 1,000 |
 
 About 7,000 of those 16,000 words were moved, not deleted. SECURITY and GUARANTEES grew.
 

@@ -6,7 +6,7 @@ It goes on from [fresh-seeds.md](fresh-seeds.md). None of these lost, forked or 
 
 **Scenario 31934.** Of seven voters, the coordinator logged the demotion of one that had crashed, and vanished. The next was elected by four, the returned voter among them, and had to commit that. It left three of six.
 
-The [undo](bugs/20-late-removal.md) covers just this, but it was logged only on resigning, and a coordinator resigns once it has missed the rest. This one crashed 0.34 s after its election. The undo was only in its memory.
+The [undo](bug-20-late-removal.md) covers just this, but it was logged only on resigning, and a coordinator resigns once it has missed the rest. This one crashed 0.34 s after its election. The undo was only in its memory.
 
 | option | |
 | --- | --- |

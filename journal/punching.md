@@ -56,4 +56,4 @@ A peer now reads again 2 s after it has written a call, and every 2 s for a whil
 - It has met only Linux's NAT, and a DHT of five nodes. The public DHT takes seconds longer to store and read a call.
 - The ordinary router must keep the peer's port number, since nobody can see that port.
 - A router that remembers unasked packets, and then gives the guess another port, defeats it. Holes with a short time to live would avoid that.
-- With the DHT off there is nowhere to leave a call: [235](bugs/235-no-open-peer-left-to-call.md).
+- With the DHT off there is nowhere to leave a call: [235](bug-235-no-open-peer-left-to-call.md).

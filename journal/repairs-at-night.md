@@ -66,7 +66,7 @@ A newcomer now counts as less than an ocean away, and a founder from beyond the 
 | Before | 237, and rising | 15 | 386 / 1,124 | 1,568 |
 | After | 97 | 17 | 408 / **1,476** | 1,700 |
 
-The most that anybody ever had was then 152: the founder, while the world was small. The p99 is of eight crossings. Before the change, the first 25 s gave 972, 1,080 and 1,548 on three seeds. After it two seeds had [refusals](bugs/770-outgrown-parent.md).
+The most that anybody ever had was then 152: the founder, while the world was small. The p99 is of eight crossings. Before the change, the first 25 s gave 972, 1,080 and 1,548 on three seeds. After it two seeds had [refusals](bug-770-outgrown-parent.md).
 The whole of `launch` was not run.
 
 ## Measured, and not changed

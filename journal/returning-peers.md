@@ -46,5 +46,5 @@ The same day, with the same comings and goings: the two joins take 3.8 s and 4.4
 
 - The simulator's peers keep their addresses, and here all are open. Real ones move, and three in four cannot be called, so a real book is worth
   a fraction of this one. It does not yet prefer open peers. When it fails, `doctor` says to ask for a new invite.
-- Two peers that know only each other did not open their books, until [bug 35](bugs/35-two-who-return-together.md) was mended.
+- Two peers that know only each other did not open their books, until [bug 35](bug-35-two-who-return-together.md) was mended.
 - A neighbour that lies can fill the spare room with any addresses, which are dialled if the table ever empties.

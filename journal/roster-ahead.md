@@ -66,7 +66,7 @@ Promotions need it too, since two of four and a learner are three of five. An od
 neighbouring roster. The model is unchanged, since the code now takes fewer of the steps that it allows. What is left is a voter who answers that entry
 and dies within the next round trip. Then a majority has agreed to the change, and the second death is one of the smaller group.
 
-Odd groups turned out to need it as well: see [bug 20](bugs/20-late-removal.md).
+Odd groups turned out to need it as well: see [bug 20](bug-20-late-removal.md).
 
 ## Aiming at the window
 

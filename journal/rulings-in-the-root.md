@@ -1,6 +1,6 @@
 # A ruling is confirmed once the root holds it
 
-**Problem.** `ban` answered once its signer's disk had the page. A page that only absent peers held [ended with its signer's office](bugs/k12-rulings-lapsed.md) (K12, 313), since it has the same bytes as one that a dismissed key signs later and dates back.
+**Problem.** `ban` answered once its signer's disk had the page. A page that only absent peers held [ended with its signer's office](bug-k12-rulings-lapsed.md) (K12, 313), since it has the same bytes as one that a dismissed key signs later and dates back.
 And `recovery use --stolen` voided the old key's approvals before their copies had spread.
 
 | option | why not |

@@ -1,7 +1,7 @@
 # Rulings belong to one world
 
 **Problem.** A follower brought the old world's bans, expulsions and takeover into the successor, unless they were known to be later than its founding. Each rule for "later" bred a bug:
-[443](bugs/443-follower-undoes-orders.md), [468](bugs/468-later-ruling-drops-earlier-bans.md), [469](bugs/469-old-worlds-expulsion.md), 504, 506 and 507. Four expected failures were left.
+[443](bug-443-follower-undoes-orders.md), [468](bug-468-later-ruling-drops-earlier-bans.md), [469](bug-469-old-worlds-expulsion.md), 504, 506 and 507. Four expected failures were left.
 The cause is common to all. Nothing that an absent signer has seen follows from the founding, so only a clock could tell what she meant for the old world alone.
 
 | option | result |

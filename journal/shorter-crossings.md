@@ -41,7 +41,7 @@ Three fresh seeds, run alternately with and without, for 60 s with 200 KB cells.
 
 `worldwide`'s `join_ms.p99` went from 2,508, 3,223 and 3,100 to 2,296, 2,771 and 2,516, of some twenty joins a run.
 
-**Built and left out:** the destination takes the avatar on the receipts of the source's voters, which would save one more trip. An outsider's count would then move an avatar, and such a count had [just been wrong](bugs/295-short-list-of-voters.md).
+**Built and left out:** the destination takes the avatar on the receipts of the source's voters, which would save one more trip. An outsider's count would then move an avatar, and such a count had [just been wrong](bug-295-short-list-of-voters.md).
 It came back with signatures and a model, as [certified deliveries](certified-deliveries.md).
 
 ### The slowest tenth
@@ -88,7 +88,7 @@ A world of 1,000 cells that grows from 2 to 200 peers in 80 s:
 
 - **Neighbours are born ahead,** once somebody has stayed 12 s. Most visits last three, and would each beget three more cells. Among fewer than nine they are not, since all would host them.
 - **The parent is asked while the lookup runs,** and is given the peers that it has found.
-- **The search for founders waits for no silent minority** ([263](bugs/263-first-sail-is-refused.md)), and the call for founders not for the last two, who are recruited later.
+- **The search for founders waits for no silent minority** ([263](bug-263-first-sail-is-refused.md)), and the call for founders not for the last two, who are recruited later.
 - **The parent's entry puts the best coordinator first.** It stands at once, as after a handover, and holds the offer until it has won. To appoint it without a vote would save two trips more,
   but a birth that an earlier release had begun could then have two coordinators in one epoch.
 - The parent's word on the founders stays hearsay, or one of its voters could divert a traveller to any of its children.

@@ -117,7 +117,7 @@ Forty machines of eight cores give each peer a quarter more room than the run of
 | 40 to 50 | 1,832 / refused | The same: 19%, **57%**, 31% |
 | 50 to 100 | 182 to 218 / 255 to 421 | A third: 20 to 24%, none, 52 to 67% |
 
-We take those peers for the coordinators, and did not trace the stall. The second one's machine lost 41% of its time to its host, and its links ran 332 ms late at p99, so it looks like [K20](bugs/k20-a-crowd-buries-its-coordinator.md).
+We take those peers for the coordinators, and did not trace the stall. The second one's machine lost 41% of its time to its host, and its links ran 332 ms late at p99, so it looks like [K20](bug-k20-a-crowd-buries-its-coordinator.md).
 326 actions were refused as `overloaded`. The median machine was about 40% busy, and the mean peer took 1.1% of a core and 48 packets a second.
 
 So the next limit is the coordinator's processor: a quarter of a core for 900 players, and half while they arrive. The run of 40,000 was not repeated, since this rung has not held and `peak` has not been simulated at that size.

@@ -79,7 +79,7 @@ One sag under a crowd of 55 was half of all stalls in a run of `households`, sin
 which shows nothing. And it broke the story of nine hosts that fall to 1 Mbit/s together: the crowd went to another weak host, which could let nobody in and so knew no recruit. It is removed, and a strong player takes over 8.5 s after the fall.
 
 Before we removed it, we tried three ways to keep the overrun coordinator from proposing more than its line carries. None brought the relief sooner, and under each the followers deposed it for its silence.
-A trace showed 90 KB a second of appends, many of them repeats, and no events at all. The repeats were [mended later](bugs/68-weak-and-lucky-tests.md).
+A trace showed 90 KB a second of appends, many of them repeats, and no events at all. The repeats were [mended later](bug-68-weak-and-lucky-tests.md).
 
 ## What is left
 

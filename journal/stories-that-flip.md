@@ -7,7 +7,7 @@ It was harmless, but it gave every story another run, as a new seed would. These
 | --- | --- |
 | `custodians::promises_to_two_custodians_count_together` | not within 120 s: the cell is thawed |
 | `lying_voters::a_coordinator_that_ignores_a_player_or_commits_nothing_…` | not within 5 s: p0 has something saved |
-| `homes::a_crowd_whose_nine_hosts_fall_to_one_megabit_…` | not all play after 14 s, [despite the fix](bugs/k35-entries-pile-up-beside-a-relief.md) |
+| `homes::a_crowd_whose_nine_hosts_fall_to_one_megabit_…` | not all play after 14 s, [despite the fix](bug-k35-entries-pile-up-beside-a-relief.md) |
 | two of `laggards`, about the laptop | not within 120 s: its old log sleeps |
 | two of `custodians`, about recruits | the scene is not set: the root was handed over |
 
@@ -28,4 +28,4 @@ Those add a few bytes to events and session requests, and a write at each player
 | `rushes::six_friends_who_sail_together_…` | Two of the friends got seats. |
 | `rushes::a_rush_on_hosts_whose_lines_have_sagged_unseen_…` | On seed 3 the relief took 3.15 s. |
 
-A fifth, `costs::nor_for_those_that_a_new_coordinator_…`, showed [a bug that is mended](bugs/485-slow-election-after-a-refused-winner.md).
+A fifth, `costs::nor_for_those_that_a_new_coordinator_…`, showed [a bug that is mended](bug-485-slow-election-after-a-refused-winner.md).

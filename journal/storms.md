@@ -1,6 +1,6 @@
 # What trouble makes a peer send
 
-**The code of this entry, `3efa4e54`, [was taken out](second-rung.md#what-was-taken-out), and [later brought back in part](bugs/k31-starved-worlds.md).**
+**The code of this entry, `3efa4e54`, [was taken out](second-rung.md#what-was-taken-out), and [later brought back in part](bug-k31-starved-worlds.md).**
 
 **The problem.** On 20 machines, losing a twentieth of the peers made the rest send [four times their packets](first-rung.md). `mayhem` was too slow to simulate. And 200 real peers on four cores never got going.
 

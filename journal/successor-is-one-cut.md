@@ -1,7 +1,7 @@
 # A successor is one cut
 
 **The problem.** A successor took the newest copies, went back by five minutes at most, traced cargo where it could, and otherwise emptied cells. A tester (a model) found that this split trades
-([512](bugs/512-half-a-trade.md)) and destroyed what was carried ([513](bugs/513-round-trip-empties-the-satchel.md)). Each mend was one more rule for choosing between three kinds of loss.
+([512](bug-512-half-a-trade.md)) and destroyed what was carried ([513](bug-513-round-trip-empties-the-satchel.md)). Each mend was one more rule for choosing between three kinds of loss.
 
 **The design.** Take the latest consistent cut among all the states that the copies and their logs give. Consistent cuts are closed under taking the later state of each cell, so the latest is unique.
 Searching down from the newest copies finds the same cut as rolling a set forward, needs no set to start from, and can step over a gap in two cells at once.

@@ -11,11 +11,11 @@ One cell cannot go back while its neighbours keep what left it. Each fix met the
 
 | mechanism | what it was for | what still went wrong |
 | --- | --- | --- |
-| Eras | The later history is the longer, and would win | A stranger's false era shut a player out ([250](bugs/250-false-era.md)) |
-| Disowning and adopting children | Cells that were born in the lost end | One was born twice ([211](bugs/211-cell-of-a-lost-end-stays-in-use.md)), or never ([251](bugs/251-false-adoption.md)) |
-| The search for an avatar | It was in no cell | Items that it had carried off were there twice ([236](bugs/236-avatar-nowhere-after-a-partial-loss.md), [273](bugs/273-item-twice-in-a-new-world.md)) |
-| Dating and merging avatars | It was in two | The old copy outranked the played one ([260](bugs/260-old-copy-outranks-the-played-one.md)) |
-| `--not-a-copy` | A moved folder | A mistaken word opened an island empty ([287](bugs/287-old-disks-fill-prepared-seats.md)) |
+| Eras | The later history is the longer, and would win | A stranger's false era shut a player out ([250](bug-250-false-era.md)) |
+| Disowning and adopting children | Cells that were born in the lost end | One was born twice ([211](bug-211-cell-of-a-lost-end-stays-in-use.md)), or never ([251](bug-251-false-adoption.md)) |
+| The search for an avatar | It was in no cell | Items that it had carried off were there twice ([236](bug-236-avatar-nowhere-after-a-partial-loss.md), [273](bug-273-item-twice-in-a-new-world.md)) |
+| Dating and merging avatars | It was in two | The old copy outranked the played one ([260](bug-260-old-copy-outranks-the-played-one.md)) |
+| `--not-a-copy` | A moved folder | A mistaken word opened an island empty ([287](bug-287-old-disks-fill-prepared-seats.md)) |
 
 `ef464858` deleted them all: 4,096 lines went and 381 came, tests included. Stored eras are still read. The price is that a moved folder, which has lost nothing, changes its world's identity, and each friend must click once.
 

@@ -4,19 +4,19 @@
 
 It does, and no promise is broken. Letters are part of a cell's state, SECURITY.md says that any invited peer can read every cell, and GAME.md that a mailbox is not encrypted.
 In a world of nine everybody hosts every mailbox anyway. Snapshots cannot leave letters out: backups and friends' copies are made of them, and must hold every confirmed
-letter ([8](bugs/08-copies-miss-letters.md)). Only encrypting each letter for its reader would hide them, which is a new feature, and voters could then not check the text.
+letter ([8](bug-08-copies-miss-letters.md)). Only encrypting each letter for its reader would hide them, which is a new feature, and voters could then not check the text.
 GAME.md named only the hosts as possible readers, and now names everybody.
 
 ## A drained world of 48 did not mend without a fresh invite
 
-It could not be shown again. Its likely cause is [35](bugs/35-two-who-return-together.md), which is mended. On six seeds, 46 to 48 of 48 peers said goodbye one after another, and came back in another order, together or one or two
+It could not be shown again. Its likely cause is [35](bug-35-two-who-return-together.md), which is mended. On six seeds, 46 to 48 of 48 peers said goodbye one after another, and came back in another order, together or one or two
 seconds apart. Each time every group was whole and every player in play within ten seconds of the last return. Two of those are `outages::a_world_that_has_drained_mends_without_a_fresh_invite_in_whatever_order_its_peers_return`.
 The reviewer's own scenario was not kept, and all peers here keep their addresses.
 
 ## A stale host whose fellows never come back speaks against a lone voter
 
 In our one story of it, the cell was held up but never stuck: `outages::a_stale_host_whose_fellows_never_come_back_does_not_keep_a_lone_voter_from_recruiting`. On 24 seeds every group was whole and every player in play
-after 7 to 47 s, mostly some 36. That fits the 30 s after which an orphan looks for its group, but was not traced. Two such hosts did keep it stuck: that was [bug 155](bugs/155-stale-hosts-outvote-a-lone-voter.md).
+after 7 to 47 s, mostly some 36. That fits the 30 s after which an orphan looks for its group, but was not traced. Two such hosts did keep it stuck: that was [bug 155](bug-155-stale-hosts-outvote-a-lone-voter.md).
 
 ## One visit in 527 was kept waiting among thirty friends
 

@@ -5,7 +5,7 @@ That estimate took thaws for granted. A default world lost all 500, and its foun
 
 | option | a large world | friends |
 | --- | --- | --- |
-| The founder chooses ([bug 21](bugs/21-waiting-for-a-custodian.md)) | loses 500 cells a year by default | promise 4 whole |
+| The founder chooses ([bug 21](bug-21-waiting-for-a-custodian.md)) | loses 500 cells a year by default | promise 4 whole |
 | Always thaw | loses 7 | a bare majority may wait for a custodian |
 | An order from the founder turns thaws on | rests on one peer, who may be long gone | promise 4 whole |
 | **Each voter decides, by the population that it sees** | loses 7 | promise 4 whole |

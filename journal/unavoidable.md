@@ -36,7 +36,7 @@ A votes alone in one cell, and beside B in another. A dies. A second machine wit
 - In the other, A came back while its friends were away, saved in the lone cell, and its whole disk then went back. Opening loses those saves.
 
 Both have the same disks and messages, whatever the second machine has signed. `twins::nor_if_the_first_has_rebooted_…` and `twins::nor_does_such_a_disk_open_…` show the two. With the mark, the other past has a clone of the disk that ran elsewhere.
-Nor can B refuse the stand-in, since a second machine and a wiped first one [send the same bytes](bugs/433-second-machine-freezes-cells.md#a-fourth-attempt-sittings).
+Nor can B refuse the stand-in, since a second machine and a wiped first one [send the same bytes](bug-433-second-machine-freezes-cells.md#a-fourth-attempt-sittings).
 
 **This holds only as a trade.** Without the stand-in the lone cell would open in both pasts, as in the section above. So a design that opened here would lose nothing that a lone voter with no evidence against it does not,
 provided that it could prove all the evidence to be the stand-in's. Sittings tried that, and had two holes besides. We keep the wait. It does not cover the stalls while both machines run. No second reader has checked this yet.
@@ -55,7 +55,7 @@ A virtual machine that is restored with its memory is the same case with a pause
 ## A clock that slows as the cell falls silent
 
 A player has heard nothing for one second by its clock. In one past that was a true second, the next tick is due, and the view must not be marked. In the other it was ten. No packet has come by which to tell.
-This covers only a change of rate that the ticks have not yet shown. A milder change needs [longer to be measured](bugs/k13-slow-clocks.md), as any does, and deadlines cannot leave room for every one. `slow_clocks::so_does_one_whose_clock_slows_just_as_the_cell_falls_silent` is expected to fail.
+This covers only a change of rate that the ticks have not yet shown. A milder change needs [longer to be measured](bug-k13-slow-clocks.md), as any does, and deadlines cannot leave room for every one. `slow_clocks::so_does_one_whose_clock_slows_just_as_the_cell_falls_silent` is expected to fail.
 
 ## A retry without a nonce
 
@@ -123,7 +123,7 @@ A lease would end the wait only by trusting two cells' clocks. So the post lands
 
 A second reader [left three parts open](outside-check-of-doors-and-upkeep.md#the-arguments-for-k10-and-601):
 
-- **One cell** has both in one log. That [is mended](bugs/319-fenced-peer-posts.md).
+- **One cell** has both in one log. That [is mended](bug-319-fenced-peer-posts.md).
 - **The old machine is left guessing.** Were the post first saved in the writer's cell, it would still land after the login, and the old machine could still miss the answer. No request that has left can be sure of one: that is the outcome `unknown`.
 - **A door** that is honest asks for the same clearance before each copy, so it is the old machine of this argument. One that does not has altered code, and may act for its visitors while their loans last.
 
@@ -134,7 +134,7 @@ A second reader [left three parts open](outside-check-of-doors-and-upkeep.md#the
 Six voters thaw a cell, and a page is damaged at all six. No log of theirs can make it again. The only whole copy is on a disk that is off, and nobody can read that.
 So any design lacks the page until that voter is back. It can only choose whether the rest of the cell waits too, and waiting shows the page no sooner. The cell goes on, keeps the page's name, raises `chunk_lost`, and fetches it from the voter who returns.
 Nothing false is shown meanwhile. More copies would make this rarer, and never impossible.
-That holds only if no running peer has the page. So the row now says so, and [those that may have it](bugs/k10-a-thaw-leaves-out-a-chunk.md#holders-that-run) are asked. No second reader has checked that yet.
+That holds only if no running peer has the page. So the row now says so, and [those that may have it](bug-k10-a-thaw-leaves-out-a-chunk.md#holders-that-run) are asked. No second reader has checked that yet.
 
 `thaws::a_successor_has_that_chunk_while_its_only_holder_is_away` is expected to fail, and `that_voter_need_stay_no_longer_than_one_who_promises` shows the rest.
 
@@ -186,7 +186,7 @@ That room is full, and one more comes from a guest of a shared invite. A thousan
 - In the other, they are a thousand honest guests. Each of theirs must be kept.
 
 The lineages and signatures are alike, so a full set must drop or refuse an honest expulsion in one past. Nor can refusing prevent all dropping: two sides of a partition may each fill the room.
-**Where the bound lies is a choice:** 1,024 expulsions, and 1 MB for those of guests, which [bounds what a flood costs](bugs/51-flood-of-expulsions.md). A larger one would pass `as_many_are_kept_whatever_their_lineages`, and fail a larger test.
+**Where the bound lies is a choice:** 1,024 expulsions, and 1 MB for those of guests, which [bounds what a flood costs](bug-51-flood-of-expulsions.md). A larger one would pass `as_many_are_kept_whatever_their_lineages`, and fail a larger test.
 `nor_does_one_who_brings_its_keys_…` shows the two pasts. No second reader has checked this yet.
 
 ## An absent voter beside two old disks, and a false word
@@ -206,16 +206,16 @@ An owner's `vouch` is asked for just where the peer cannot tell two pasts apart.
 
 These need no second past.
 
-- **A goodbye cannot always hand over in two seconds** ([103](bugs/103-a-far-goodbye.md), [206](bugs/206-only-copy-leaves-without-a-word.md)). A friend who is still copying needs the whole cell first, and 3 MB take 12 s at 2 Mbit/s.
+- **A goodbye cannot always hand over in two seconds** ([103](bug-103-a-far-goodbye.md), [206](bug-206-only-copy-leaves-without-a-word.md)). A friend who is still copying needs the whole cell first, and 3 MB take 12 s at 2 Mbit/s.
   A far friend needs some round trips, each of which may take most of a second. So the leaver either stays longer, or closes the world. It stays. `votes::that_takes_two_seconds_at_most` is expected to fail.
-- **Not each of those who quit at the same moment can open the world** ([17](bugs/17-goodbyes-together.md)). If each could, two of them could do so apart, and there would be two histories. One of them could be given all votes, but the
+- **Not each of those who quit at the same moment can open the world** ([17](bug-17-goodbyes-together.md)). If each could, two of them could do so apart, and there would be two histories. One of them could be given all votes, but the
   others would then wait for that one, where now any majority will do. `votes::so_does_any_of_those_who_quit_at_the_same_moment` is expected to fail.
-- **Half a minute does not do for a thaw on every line** ([175](bugs/175-many-wards-outlasted-a-visit.md)). A log that only one voter has must cross that voter's uplink, and hundreds of them take longer on a thin one. `wards::so_it_will_on_thin_lines` is expected to fail.
+- **Half a minute does not do for a thaw on every line** ([175](bug-175-many-wards-outlasted-a-visit.md)). A log that only one voter has must cross that voter's uplink, and hundreds of them take longer on a thin one. `wards::so_it_will_on_thin_lines` is expected to fail.
 
 ## Five that went with rollbacks
 
 These held only while `vouch --accept-loss` could roll a cell back in place. [Successor worlds](successor-worlds.md) replaced that, so a design did mend them, and their tests were deleted.
-What remains is [an item that an earlier rollback doubled](bugs/273-item-twice-in-a-new-world.md).
+What remains is [an item that an earlier rollback doubled](bug-273-item-twice-in-a-new-world.md).
 
 ### A second loss with no witness of the first
 
@@ -266,7 +266,7 @@ A puts back a backup in which B's avatar is in a cell, with an item, and accepts
 Nothing at A differs, so B has the item in both. Nor does anything differ at C's cell from a past with no loss, so C keeps it too. The only record that the item had left is in the end that was given up.
 The same holds for an item that lay on the ground or in a chest. A search of the whole world could find some such items afterwards, but only to take back somebody's saved action, and not once they have been spent.
 So `vouch --accept-loss` says that items may be duplicated. [A new world from the copies](../docs/RECOVERY.md#successor-worlds), which sees all cells at once, has each at most once,
-but [may have one beside what was made of it](bugs/273-item-twice-in-a-new-world.md).
+but [may have one beside what was made of it](bug-273-item-twice-in-a-new-world.md).
 
 ## The arguments, read again
 
@@ -300,17 +300,17 @@ The test has 300 cells of nominally 1 KB, and its line carries 3.75 MB in 30 s. 
 Both are open, unless the bytes are measured and reach the bound.
 
 **K103, whom `status` asks for: holds for strangers, and fails for a reboot.** That half needs "as few as will do", which is no promise of the brief.
-`status` could say "Bo, and Cy too if Bo's machine has rebooted". In a world of three that would suffice, and since [370](bugs/370-the-wrong-friend.md) it asks for both there.
+`status` could say "Bo, and Cy too if Bo's machine has rebooted". In a world of three that would suffice, and since [370](bug-370-the-wrong-friend.md) it asks for both there.
 
 **K104, a long goodbye: holds** for a copy that the line cannot carry in two seconds, and for round trips that alone take that long.
-It does not show that a friend who has caught up needs [seven round trips](bugs/103-a-far-goodbye.md), so that 260 ms is already far. Twenty seconds is a chosen limit, and GUARANTEES.md allows more.
+It does not show that a friend who has caught up needs [seven round trips](bug-103-a-far-goodbye.md), so that 260 ms is already far. Twenty seconds is a chosen limit, and GUARANTEES.md allows more.
 
 **K105, quitting together: holds as a trade.** Not each can open the world alone, and if one can, a majority without that one cannot. That none can is the side that was chosen.
 The row should say so. Its test asks only one of the three, which a design could satisfy.
 
 **K106, without the DHT: holds for the newcomer,** given an invite that goes one way and no meeting place outside. It excuses short groups only for lack of such newcomers.
 **For the symmetric peer it fails** wherever a peer that it knows is still at its address behind a port-restricted router. That rests on not guessing ports, which is a choice.
-Both arguments are in [235](bugs/235-no-open-peer-left-to-call.md) and [279](bugs/279-four-voters-among-thirty.md), and not in unavoidable.md, where the table's heading sends the reader.
+Both arguments are in [235](bug-235-no-open-peer-left-to-call.md) and [279](bug-279-four-voters-among-thirty.md), and not in unavoidable.md, where the table's heading sends the reader.
 
 ## The later arguments, read by another
 
@@ -329,13 +329,13 @@ They do not cover a set that is full at 1,024, as the section admits, while bans
 **K5 and K6: the false `vouch` holds. The absent voter holds only as a trade.** The two pasts show that a design must wait or fork, and the first section, facing that, waits.
 Here promise 4 is put before a saved action. To wait for the fifth voter, or for an owner's word, would mend it at that price. So that part is a choice, and is among the open rows.
 
-**K13, the clock: holds for the row as it now reads.** What [the mend leaves](bugs/k13-slow-clocks.md#the-two-open-cases), a watcher behind a relay, had no row. A session request every three seconds would mend it, so it is open.
+**K13, the clock: holds for the row as it now reads.** What [the mend leaves](bug-k13-slow-clocks.md#the-two-open-cases), a watcher behind a relay, had no row. A session request every three seconds would mend it, so it is open.
 
 **Play that rests on a lost stretch: holds** for a cell that has used what came from there. It does not cover K7's emptying of cells that have not. **An ingredient that no checkpoint names: holds** for an earlier release's rollback alone.
 K7, K8 and K63 are rightly among the open rows.
 
 **What followed.** K10 and K13 are mended. Of K6, a voter that was online and only slower [is now heard](several-old-disks.md), and waiting for one that is away is shown there to break the rule that a majority and one more resume.
-Of K68, a signer no longer undoes its own expulsions, and [the room is still a choice](bugs/k68-expulsions-pushed-out.md#why-the-room-is-not-that-of-bans). No second reader has checked these yet.
+Of K68, a signer no longer undoes its own expulsions, and [the room is still a choice](bug-k68-expulsions-pushed-out.md#why-the-room-is-not-that-of-bans). No second reader has checked these yet.
 
 ## The latest arguments, read by another
 

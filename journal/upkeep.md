@@ -1,7 +1,7 @@
 # Upkeep of many idle cells: bundles and credit
 
-**Problem.** A reboot, a goodbye or a returning friend concerns every cell that two peers share. [Turns](bugs/333-explored-world-elects-for-ever.md) guessed how many cells a line could
-deal with at once, by thirteen constants. They were slow, and each guess bred a bug: [483](bugs/483-friends-quit-together.md), [484](bugs/484-friends-swamp-a-thin-host.md), [574](bugs/574-overlapping-goodbyes.md) and 575.
+**Problem.** A reboot, a goodbye or a returning friend concerns every cell that two peers share. [Turns](bug-333-explored-world-elects-for-ever.md) guessed how many cells a line could
+deal with at once, by thirteen constants. They were slow, and each guess bred a bug: [483](bug-483-friends-quit-together.md), [484](bug-484-friends-swamp-a-thin-host.md), [574](bug-574-overlapping-goodbyes.md) and 575.
 
 All figures are simulated, on 1 Mbit/s, by `lab/sim/examples/upkeep.rs`. Bytes and packets are one friend's, on the wire.
 
@@ -85,7 +85,7 @@ The mechanism is four times as long as turns were: 232 lines and 14 constants ha
   And 483 is not closed. Its story passes on seeds 1 to 3, but on seed 4 the stayer loses the coordinators of a hundred cells within six seconds, is taken for down, and 121 cells freeze. That is not traced.
 - **Returning friends are caught up through one line.** Eleven who come back to a lone voter of 260 cells on 1.5 Mbit/s take 8 MB of snapshots and certificates from it, and some cells have one voter for a minute. They could fetch from each other.
 - **K102 is unchanged.** Voters ask their custodian about each ward every second, outside bundles. In that test it sent 1,859 reports in five seconds and then lost its cell, and only one ward's deposit was made in the next ten.
-- **K83.** The two causes that were [traced](bugs/k83-first-sails.md#what-is-left) are mended: a prepared seat keeps an early request for its vote, and a first founder stands whatever its line.
+- **K83.** The two causes that were [traced](bug-k83-first-sails.md#what-is-left) are mended: a prepared seat keeps an early request for its vote, and a first founder stands whatever its line.
   Neither has a test of its own. Sixteen first sails at once on 1 Mbit/s are still refused, with 33 cells a peer, so not for upkeep.
 - **K104** is round trips, which no bundle saves.
 

@@ -15,7 +15,7 @@ Of the nine old seeds, only 115, 135 and 194 still failed before this work, sinc
 | A group that had four voters for a moment took any epoch. | 700000194, 700046201 | There a vote or an answer raises it by 1,024 at most. A liar that poses as the coordinator is still believed. |
 | A liar had named the last incarnation. Once the group was small, a voter that rebooted took that for a later disk's, for ever. | 1700046007 | The last count is taken for made up in a group of any size. |
 | **No lie:** a fifth voter said goodbye, and was back before its removal was proposed. All doubted that, and deposed an honest coordinator. | 700000194, before its lies began | A voter that has run for under five seconds takes its own removal, and so seconds it. |
-| A false count of crossings in a session reply went to the player's disk, and no true reply was ever taken again. | By reading | Taken out again, and [mended later](bugs/k50-false-crossings.md). |
+| A false count of crossings in a session reply went to the player's disk, and no true reply was ever taken again. | By reading | Taken out again, and [mended later](bug-k50-false-crossings.md). |
 
 ## Being unseated
 

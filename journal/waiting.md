@@ -17,7 +17,7 @@ so if the satchel changed, and otherwise every five. A folder that is known to b
 
 **How many are needed.** A majority, not counting an own replica that is unconfirmed. Whether *another* voter is unconfirmed is not known here. So if a majority is
 online and there has been no coordinator for five seconds, one more is asked for. A newcomer, which hosts nothing, cannot tell that, and may name one too few.
-That was [bug 56](bugs/56-status-and-doctor.md), which replaced this count.
+That was [bug 56](bug-56-status-and-doctor.md), which replaced this count.
 
 *A wrong guess:* that a peer's standing says who is online. A peer that has yet to be tried counts as up, so for the first seconds after a start every absent voter did too. Online means
 heard from, and not down since.

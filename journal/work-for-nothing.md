@@ -79,7 +79,7 @@ A twentieth of 120 peers die, with cells of 200 KB. Each repair cost about 445 d
 
 ## Leavers who ask each other without end
 
-**Bug 881,** found while tracing [483](bugs/483-friends-quit-together.md), whose story then failed on three seeds of five. Each of five leavers sent 45 queries a second, and the busy stayer 17, of the 150 datagrams that it had time for.
+**Bug 881,** found while tracing [483](bug-483-friends-quit-together.md), whose story then failed on three seeds of five. Each of five leavers sent 45 queries a second, and the busy stayer 17, of the 150 datagrams that it had time for.
 A contact that returns to the routing table earns two retries of other absent ones. But a leaver is taken out again as soon as it has answered, so every answer earned two more queries. A contact now earns them once in a round of upkeep.
 
 The story then passed on eight seeds of nine. On seed 8 all 216 cells wait.

@@ -20,7 +20,7 @@ pub enum Command {
     Export {
         // Gains the key while this folder still votes; there is nothing to measure. Off, since playing on elsewhere
         // would strand the world. Turn it on if this folder will run again, or its world is over. See
-        // journal/bugs/29-moved-key.md.
+        // journal/bug-29-moved-key.md.
         /// Even if a world waits for this folder's votes: to keep a copy of the key, or for a world that is founded from a backup
         #[arg(long)]
         anyway: bool,

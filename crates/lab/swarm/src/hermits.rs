@@ -1,7 +1,7 @@
 //! Peers behind symmetric routers that were down while every open peer was replaced.
 //!
 //! Such a peer can talk only to an open one that it calls first, and it can have heard of none that runs. No code could bring it
-//! back without a meeting place: see `journal/bugs/235-no-open-peer-left-to-call.md`.
+//! back without a meeting place: see `journal/bug-235-no-open-peer-left-to-call.md`.
 
 use std::collections::BTreeMap;
 

@@ -45,7 +45,7 @@ pub(super) const MAX_MERGED_CELLS: usize = 2000;
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Leeway {
     // Gains a world where a friend cannot be waited for, or a backup is not whole; there is nothing to measure. Off, since
-    // what it leaves out is lost for good. Give it once you have read what is lacking. See journal/bugs/307-slow-friend.md.
+    // what it leaves out is lost for good. Give it once you have read what is lacking. See journal/bug-307-slow-friend.md.
     /// Even if a backup is not whole, the world goes far back, or not all friends in reach have given all
     #[arg(long)]
     pub partial: bool,

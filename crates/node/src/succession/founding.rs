@@ -49,7 +49,7 @@ pub struct Consent {
     #[command(flatten)]
     leeway: Leeway,
     // Gains a successor of a world that could go on; there is nothing to measure. Off, since every friend is then told
-    // to leave that world, for good. Give it once they have agreed. See journal/bugs/568-rehearsal.md.
+    // to leave that world, for good. Give it once they have agreed. See journal/bug-568-rehearsal.md.
     /// With --from, even if that world is running. To try a backup out, use `rehearse` instead
     #[arg(long)]
     even_if_running: bool,

@@ -152,7 +152,7 @@ pub struct Network {
     pub loss: f64,
     // Gains a way in when every known address is dead: in a week, 1 visit of 1,546 waited with it and 24 of 610 without
     // (journal/votes.md). In large worlds that was not measured. Off, so that peers must find each other unaided. Turn
-    // it on where all open peers leave. See journal/bugs/41-an-invite-that-names-nobody-to-call.md.
+    // it on where all open peers leave. See journal/bug-41-an-invite-that-names-nobody-to-call.md.
     /// Whether the simulator has a DHT, as in a [`Week`].
     pub rendezvous: bool,
 }
