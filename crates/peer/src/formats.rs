@@ -82,6 +82,12 @@ fn a_log_comes_to_the_bytes_that_it_did_under_rules_19() {
     assert_eq!(format!("{:.16}", random_log(19)), "7c3f11ccaf973cb6");
 }
 
+/// Nor this one.
+#[test]
+fn a_log_of_rules_20_comes_to_the_bytes_that_it_did() {
+    assert_eq!(format!("{:.16}", random_log(20)), "f8688bdeeaa5e106");
+}
+
 /// A hash of every state and event on the way through a fixed log, in which five players come and go among three cells.
 fn random_log(rules: u16) -> Hash {
     let (world, mut rng) =
@@ -89,7 +95,9 @@ fn random_log(rules: u16) -> Hash {
     let players = [1, 2, 3, 4, 5].map(|byte| Identity::from_secret([byte; 32]));
     let mut cells = [0, 1, 2].map(CellId).map(|cell| {
         let game = Box::new(rules::Cell::new(&world, cell).under(rules));
-        State::new(Instance::resume(&rules::Driftmoor, cell, game, Tick(0), []))
+        let state = State::new(Instance::resume(&rules::Driftmoor, cell, game, Tick(0), []));
+        // From rules 20 on, a cell's state names its base.
+        state.with_base(if rules >= 20 { rules } else { 0 })
     });
     let (mut hash, mut events) = (Hash([0; 32]), 0);
     for step in 0..4000 {

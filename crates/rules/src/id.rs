@@ -9,7 +9,7 @@ use crate::limits::RULES_VERSION;
 use crate::{Catalog, catalog};
 
 /// The version of the rules that need no order. Raising it cuts a release off from the one before.
-const BASE_VERSION: u16 = 20;
+const BASE_VERSION: u16 = 21;
 
 /// See [`game::Game::base`].
 pub fn base() -> RulesId {

@@ -2,7 +2,7 @@
 
 /// Raised whenever the same actions would give other events, the same events another view, or the same log
 /// another state. Then run `cargo xtask formats`.
-pub const RULES_VERSION: u16 = 20;
+pub const RULES_VERSION: u16 = 21;
 
 /// Bytes in a name. It is in every view and every chat line.
 pub const MAX_NAME: usize = 20;

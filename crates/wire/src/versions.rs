@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 /// Raised whenever a message between peers changes its encoding or meaning. The handshake names it, and a peer talks only to those
 /// that have the same. A release that changes only the rules leaves it alone, and so can roll through a running world.
-pub const WIRE_VERSION: u16 = 24;
+pub const WIRE_VERSION: u16 = 25;
 /// Raised whenever a record in the data folder changes its encoding or meaning.
-pub const DISK_VERSION: u16 = 19;
+pub const DISK_VERSION: u16 = 20;
 /// The protocol that an invite names: the last in which its encoding changed, so that all releases since can read it.
 pub const INVITE_VERSION: u16 = 22;
 /// The protocols whose invites are read. Those of a release never drop out.

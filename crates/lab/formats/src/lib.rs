@@ -15,7 +15,7 @@ pub use schema::Schema;
 /// Set by `cargo xtask formats`.
 const RENEW: &str = "DRIFTMOOR_RENEW_FORMATS";
 /// The versions of the latest release. Making a release sets these to the current ones.
-const RELEASED: [(&str, u16); 3] = [("WIRE_VERSION", 23), ("DISK_VERSION", 18), ("RULES_VERSION", 19)];
+const RELEASED: [(&str, u16); 3] = [("WIRE_VERSION", 24), ("DISK_VERSION", 19), ("RULES_VERSION", 20)];
 
 /// Compares `description` with `formats/NAME.txt` in the crate under test, given as
 /// `check!("name", wire::WIRE_VERSION, description)`. The test must have `formats` in its path, to be found for renewal.

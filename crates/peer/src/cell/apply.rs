@@ -174,6 +174,7 @@ impl State {
                 self.end_dormancy(child);
             }
             Command::Crew(crew) => self.crew = crew,
+            Command::OldPost(from, serial, posting) => self.take_posting(setting, from, serial, &(*posting).into()),
             Command::Post(from, serial, posting) => self.take_posting(setting, from, serial, &posting),
             Command::Mail(from, serial, mail) => {
                 if self.homed.contains_key(&mail.to) && mail.is_from(from.id, setting.world) {

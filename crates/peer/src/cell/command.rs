@@ -211,12 +211,15 @@ pub(crate) enum Command {
         signature: Signature,
     },
 
-    /// At the addressee's home. The sender knows its request by the number.
-    Post(Contact, protocol::Tag, Box<super::Posting>),
+    /// What `Post` was in disk format 19. It is read as one that names no login.
+    OldPost(Contact, protocol::Tag, Box<super::legacy::OldPosting>),
     /// From the head of this entry on, the state has a digest of its events.
     DigestEvents,
     /// This player waits for a fresh view, so the voters give their word on it. It changes nothing.
     Show(FencingToken),
+
+    /// At the addressee's home. The sender knows its request by the number.
+    Post(Contact, protocol::Tag, Box<super::Posting>),
 }
 
 impl Command {
@@ -234,7 +237,7 @@ impl Command {
             Rebase(_) | Switch { .. } => false,
             // No running peer signs for these.
             UnorderedAct { .. } | UnorderedDepart { .. } | UnorderedAbort { .. } => false,
-            Post(..) => false,
+            OldPost(..) | Post(..) => false,
             Countersign(_) | OldImport(_) | Cut { .. } => false,
             DigestEvents | Show(_) => false,
         }

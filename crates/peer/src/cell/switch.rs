@@ -62,9 +62,13 @@ impl State {
 
     /// A cell as each of its founders makes it, under the `base` that [its birth names](Self::rules_of).
     pub fn newborn(game: &'static dyn game::Game, world: &World, cell: CellId, base: u16) -> Self {
-        let mut state = Self::new(Instance::under(game, world, cell, base));
-        state.additions.base = base;
-        state
+        Self::new(Instance::under(game, world, cell, base)).with_base(base)
+    }
+
+    /// For a cell that is in no log yet, and whose game is under the base rules of this version.
+    pub fn with_base(mut self, base: u16) -> Self {
+        self.additions.base = base;
+        self
     }
 
     /// The founders of one child may be woken by two releases, and must all make the same cell.
@@ -305,7 +309,7 @@ mod tests {
     fn no_rules_beyond_the_base_come_without_an_order_and_an_old_log_stops_at_the_first_base() {
         let mut state = cell(&next::Next, CellId(0));
         apply(&mut state, Command::Rebase(next::RULES)).unwrap();
-        assert_eq!((rules_in_view(&state), state.rules_version()), (20, 20));
+        assert_eq!((rules_in_view(&state), state.rules_version()), (21, 21));
 
         let mut state = stored(CellId(0), 17);
         for rules in [&rules::Driftmoor.earlier()[1..], &[rules::base()]].concat() {
@@ -327,7 +331,7 @@ mod tests {
 
     #[test]
     fn a_child_is_born_under_the_rules_that_its_parent_had_at_the_birth() {
-        for (is_rebased_first, rules) in [(false, 17), (true, 20)] {
+        for (is_rebased_first, rules) in [(false, 17), (true, 21)] {
             let (mut parent, child) = (stored(tree::ROOT, 18), CellId(1));
             let mut commands = [Command::CreateChild(child, Vec::new()), Command::Rebase(rules::base())];
             commands.rotate_left(is_rebased_first.into());

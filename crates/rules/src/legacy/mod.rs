@@ -10,10 +10,11 @@ use wire::RulesId;
 use crate::View;
 
 /// The rules of each earlier release.
-pub(crate) const RELEASED: [RulesId; 3] = [
+pub(crate) const RELEASED: [RulesId; 4] = [
     RulesId { version: 17, fingerprint: [0xc1, 0xc6, 0xf8, 0x0c, 0xf3, 0xf1] },
     FIRST_BASE,
     RulesId { version: 19, fingerprint: [0x60, 0x6e, 0xc2, 0xc3, 0x94, 0x20] },
+    RulesId { version: 20, fingerprint: [0xf6, 0x38, 0x81, 0x73, 0xd6, 0x99] },
 ];
 /// See [`game::Game::first_base`].
 pub(crate) const FIRST_BASE: RulesId = RulesId { version: 18, fingerprint: [0x23, 0x3d, 0xe8, 0x4d, 0x05, 0x9e] };

@@ -85,6 +85,12 @@ fn play_under_rules_19_comes_to_the_bytes_that_it_did() {
     assert_eq!(format!("{:.16}", under(19, random_play)), "ebbabc9b5c9e6f45");
 }
 
+/// Nor this one.
+#[test]
+fn play_under_rules_20_comes_to_the_bytes_that_it_did() {
+    assert_eq!(format!("{:.16}", under(20, random_play)), "b9c01f7f1effb3a7");
+}
+
 fn random_play() -> Hash {
     Hash::of(&encode(&(
         play(1, 4000).map(|island| (island.history, island.cell)),

@@ -2,11 +2,13 @@
 
 mod dating;
 mod imports;
+mod postings;
 pub(super) mod traces;
 
 use wire::{Order, RulesId, encoded_len};
 
 pub(super) use self::imports::OldImport;
+pub(super) use self::postings::OldPosting;
 use super::{Setting, State};
 
 impl State {
