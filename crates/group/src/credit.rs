@@ -175,7 +175,7 @@ impl Group {
             &Body::HandOver { successor, .. } => {
                 self.follows(message.from, message.epoch) || self.is_ordered(successor, message.epoch, &message)
             }
-            &Body::RequestVote { pre_vote, .. } => self.hears_candidate(now, &mut message, pre_vote, peers),
+            &Body::RequestVote { pre_vote, .. } => self.hears_candidate(now, sender.id, &mut message, pre_vote, peers),
             Body::Ballot { pre_vote: true, granted: true, .. } => true,
             // It counts only once, when the member is confirmed.
             Body::Vouch { .. } if message.epoch.0 <= self.epoch().0 + MAX_LEAP => true,
@@ -248,7 +248,14 @@ impl Group {
             && self.adrift_since().is_none_or(|since| now - since < DESPERATE)
     }
 
-    fn hears_candidate(&mut self, now: Time, message: &mut Message, pre_vote: bool, peers: &impl Liveness) -> bool {
+    fn hears_candidate(
+        &mut self,
+        now: Time,
+        sender: PeerId,
+        message: &mut Message,
+        pre_vote: bool,
+        peers: &impl Liveness,
+    ) -> bool {
         let (candidate, epoch) = (message.from, message.epoch);
         if self.is_barred(now, candidate, peers) {
             return false;
@@ -270,7 +277,7 @@ impl Group {
             let is_expected = self.credit.promised == Some((candidate, epoch)) || self.node.leader() == Some(candidate);
             if !is_expected && !self.is_ordered(candidate, Epoch(epoch.0 - 1), message) {
                 self.probe_coordinator();
-                if epoch.0 <= self.epoch().0 + MAX_LEAP && self.take_incarnations(now, message) {
+                if epoch.0 <= self.epoch().0 + MAX_LEAP && self.take_incarnations(now, sender, message) {
                     self.discount_commit(message);
                     self.put_off_pre_vote(now, message.clone());
                 }

@@ -237,7 +237,7 @@ impl Group {
         if self.is_suspended && !message.body.is_for_the_suspended() {
             return;
         }
-        if !self.take_incarnations(now, &message) {
+        if !self.take_incarnations(now, sender.id, &message) {
             return;
         }
         if let Some(committed) = message.body.committed_beside_raft() {

@@ -72,7 +72,7 @@ pub use lack::{Lack, Presence};
 pub use log::{Entry, LogSnapshot, Payload};
 pub use message::Message;
 pub use receipt::Receipt;
-pub use restart::{Doubt, Refutation};
+pub use restart::{Act, Doubt, Refutation};
 pub use slack::WRITE_SLACK;
 pub use succession::Rank;
 #[cfg(doc)]
@@ -95,6 +95,10 @@ pub trait Liveness {
     /// Whether it is suspect, and not known to have answered anybody since.
     fn is_silent(&self, peer: PeerId) -> bool {
         self.standing(peer) == Standing::Doubtful
+    }
+    /// Whether it has answered since this peer started, and is not known to be down.
+    fn is_heard(&self, _peer: PeerId) -> bool {
+        false
     }
     /// Whether it is saying goodbye, but began after this peer did. It may then still be given a vote.
     fn quit_after_us(&self, _peer: PeerId) -> bool {

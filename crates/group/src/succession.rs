@@ -13,7 +13,7 @@ use wire::{Contact, Epoch, Hash, Index, MemberId, PeerId, Time, encode};
 use crate::log::{NUMBER_LIMIT, Tip};
 use crate::message::Body;
 use crate::restart::DiskClaim;
-use crate::{Configuration, Entry, Group, LogSnapshot, Message, Payload};
+use crate::{Act, Configuration, Entry, Group, LogSnapshot, Message, Payload};
 
 /// Longer than the pause between two campaigns.
 const SUMMONS: Duration = Duration::from_secs(10);
@@ -59,7 +59,7 @@ impl Group {
 
     /// Whether this member has given no promise, and could take part in its group as it stands.
     pub fn is_free_to_vote(&self) -> bool {
-        !self.is_suspended && self.doubt().is_none() && !self.is_halted() && !self.is_dismissed()
+        !self.is_suspended && self.may(Act::Vote) && !self.is_halted() && !self.is_dismissed()
     }
 
     /// Only once no successor can ever count its promise.

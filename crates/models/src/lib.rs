@@ -52,6 +52,7 @@ impl Checkable for restart::Restarts {}
 impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::marked::CatchingUp {}
 impl Checkable for restart::receipts::Receipts {}
+impl Checkable for restart::serials::Serials {}
 impl Checkable for restart::thaw::Thaws {}
 impl Checkable for restart::traceless::Traceless {}
 impl Checkable for restart::twins::Twins {}

@@ -62,6 +62,12 @@ pub(crate) enum Record {
     Doors,
     /// The cell that the player last set out for. It is written sooner than [`Self::Whereabouts`], and the crossing may have failed.
     Bearing,
+    /// This folder's id and serial.
+    Folder,
+    /// Those of other peers' folders.
+    Serials,
+    /// Evidence against this disk that may be another folder's doing.
+    Charge,
 }
 
 impl Record {

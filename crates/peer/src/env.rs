@@ -12,11 +12,13 @@ use crate::feed::{Feeds, WithReceipt};
 use crate::message::{CellRequest, Draft, Drafted};
 use crate::net::{Net, Signal};
 use crate::routes::Routes;
+use crate::serials::OwnSerial;
 
 pub(crate) struct Env {
     pub game: &'static dyn Game,
     pub net: Net,
     pub disk: Disk,
+    pub serial: OwnSerial,
     pub routes: Routes,
     pub chunks: Chunks,
     pub feeds: Feeds,

@@ -11,7 +11,7 @@ use crate::cell::{
 };
 use crate::disk::Stamp;
 use crate::feed::EventBatch;
-use crate::host::{FormerCells, Prepared, SetAside, SleepingRecord, Verdict};
+use crate::host::{Charge, FormerCells, Prepared, SetAside, SleepingRecord, Verdict};
 use crate::message::Message;
 
 #[test]
@@ -34,6 +34,7 @@ fn records_change_only_with_their_version() {
         .with::<FormerCells>()
         .with::<crate::backup::Snapshot>()
         .with::<Verdict>();
+    let schema = schema.with::<Charge>().with::<crate::serials::Folder>().with::<Vec<crate::serials::Kept>>();
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<(CellId, crate::player::Extent)>>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();

@@ -59,6 +59,7 @@ mod peer;
 pub mod placement;
 mod player;
 mod routes;
+mod serials;
 mod sizes;
 pub mod stored;
 pub mod succession;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::{Epoch, MemberId, PeerId, Time};
 
-use super::{Doubt, Refutation};
+use super::{Act, Doubt, Refutation};
 use crate::election::Candidacy;
 use crate::group::Phase;
 use crate::log::Tip;
@@ -39,13 +39,14 @@ pub(super) struct Answer {
 
 impl Group {
     pub(crate) fn vouch(&self) -> Body {
-        let is_witness = self.doubt() <= Some(Doubt::Unproven) && !self.awaits_poll;
+        let is_witness = self.may(Act::Witness) && !self.awaits_poll;
         let is_proven = self.doubt().is_none() || self.has_owners_word();
         Body::Vouch { tip: self.tip(), committed: self.committed(), is_witness, is_proven }
     }
 
     pub(crate) fn seek_confirmation(&mut self, now: Time, peers: &impl Liveness) {
         let (configs, me) = (self.configs(), self.me);
+        let vacant = Vec::from_iter(self.config().voters().map(|it| it.id).filter(|&id| self.has_vacated(id)));
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if now < confirmation.wake || !peers.may_begin() {
             return;
@@ -70,8 +71,10 @@ impl Group {
                 && confirmation.answers.iter().all(|answer| answer.member != voter.id || !still_counts(answer))
         });
         confirmation.last_call.known = configs.iter().flat_map(|config| config.voters().map(|it| it.id)).collect();
-        confirmation.last_call.in_reach = unanswered.iter().map(|voter| voter.id).collect();
-        confirmation.has_asked = true;
+        confirmation.last_call.asked = unanswered.iter().map(|voter| voter.id).collect();
+        let in_reach = unanswered.iter().filter(|it| peers.is_heard(it.contact.id) && !vacant.contains(&it.id));
+        confirmation.last_call.in_reach = in_reach.map(|voter| voter.id).collect();
+        (confirmation.has_asked, confirmation.last_call.asked_at) = (true, now);
         for voter in unanswered {
             self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), self.confirm())));
         }
@@ -130,7 +133,7 @@ impl Group {
         let committed = self.committed();
         let better = snapshot.tip() > self.tip() && snapshot.has(committed.index, committed.epoch);
         let tip = self.tip();
-        let is_alone = self.configs().iter().all(|config| config.has_only(self.me));
+        let is_alone = self.votes_alone();
         let lacks_committed = snapshot.committed > committed.index && !self.node.has_entry(snapshot.last_committed());
         let is_old = lacks_committed && (is_alone || snapshot.config.has_needed(self.me));
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
@@ -182,12 +185,12 @@ impl Group {
         let said_current = confirmation.is_said_current();
         let witnesses: Vec<_> = confirmation.answers.iter().copied().filter(|answer| answer.is_witness).collect();
         let weight = weigh(me, said_current, &witnesses, &configs, ahead.as_ref());
-        confirmation.last_call.ends.take_if(|_| matches!(weight, Weight::Short));
+        confirmation.last_call.began.take_if(|_| matches!(weight, Weight::Short));
         let may_go_on = match (weight, weigh(me, said_current, &confirmation.answers, &configs, ahead.as_ref())) {
             (Weight::Enough, _) => !confirmation.waits_for_the_rest(now, me, &configs),
             (Weight::TooFewVoters, _) => {
                 confirmation.needs_poll = true;
-                polled && (confirmation.doubt == Doubt::Unproven || confirmation.unseated_at == Some(tip))
+                polled && (confirmation.doubt.allows(Act::OpenAlone) || confirmation.unseated_at == Some(tip))
             }
             // Old disks wait for each other. A poll may find those who have gone on without them.
             (Weight::Short, Weight::Enough | Weight::TooFewVoters) if confirmation.doubt > Doubt::Unproven => {

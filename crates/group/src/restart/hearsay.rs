@@ -18,8 +18,8 @@ pub enum Refutation {
     Signature(Index),
     /// That peer's, which is committed up to here.
     Log(PeerId, Index),
-    /// A later one of its own.
-    Incarnation,
+    /// A later one of its own, and the peer that knows that one to have been confirmed, if any.
+    Incarnation(Option<PeerId>),
 }
 
 impl Group {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wire::{MemberId, Rng, Time};
+use wire::{MemberId, PeerId, Rng, Time};
 
 use super::{Doubt, Refutation};
 use crate::certificate::Statement;
@@ -201,7 +201,7 @@ impl Group {
 
     /// Learns the incarnations that a message carries, and says whether it passed between the current incarnations of
     /// both ends.
-    pub(super) fn reconcile_incarnations(&mut self, now: Time, message: &Message) -> bool {
+    pub(super) fn reconcile_incarnations(&mut self, now: Time, teller: PeerId, message: &Message) -> bool {
         for &(member, incarnation, stage, renounced) in message.incarnations.0.iter().take(2 * Configuration::MAX) {
             // We may be too far behind to know the sender, but its answer must still be on record.
             let relevant = member == message.from || self.config().get(member).is_some();
@@ -216,7 +216,7 @@ impl Group {
                 if member != self.me {
                     self.disown(member);
                 } else if !self.is_made_up(incarnation) {
-                    self.on_superseded(now, stage);
+                    self.on_superseded(now, teller, stage);
                 }
             } else if member != self.me {
                 self.incarnations.advance(member, incarnation, stage);
@@ -237,9 +237,8 @@ impl Group {
 
     /// Another disk of ours is said to have begun a later incarnation. Among several voters that is cheap to take for the worst,
     /// since they confirm us again. Nobody can confirm a lone voter, so it goes by what became of that incarnation.
-    fn on_superseded(&mut self, now: Time, stage: Stage) {
-        let is_alone = self.configs().iter().all(|config| config.has_only(self.me));
-        if is_alone && (stage == Stage::Refuted || self.overrules_hearsay()) {
+    fn on_superseded(&mut self, now: Time, teller: PeerId, stage: Stage) {
+        if self.votes_alone() && (stage == Stage::Refuted || self.overrules_hearsay()) {
             if let Phase::Unconfirmed(confirmation) = &mut self.phase {
                 // A log that it has yet to fetch may give them votes, and they have not recorded the new incarnation.
                 confirmation.answers.iter_mut().for_each(|answer| answer.is_witness = false);
@@ -253,7 +252,7 @@ impl Group {
         let before = self.doubt();
         // A replica that is in doubt already expects this. One that has taken part since its start has a twin.
         if stage != Stage::Refuted && before.map_or(self.awaits_poll, |doubt| doubt == Doubt::Unproven) {
-            self.refutations.push(Refutation::Incarnation);
+            self.refutations.push(Refutation::Incarnation((stage == Stage::Confirmed).then_some(teller)));
         }
         let is_pair = self.configs().iter().all(|it| it.depends_on(self.me) && it.demoted().is_none());
         // It goes on only after a poll, so one that has just started is excused nothing.

@@ -11,16 +11,22 @@ use wire::{MemberId, Time};
 use super::Confirmation;
 use crate::Configuration;
 
-/// A voter that is up may have no replica left to answer from.
+/// For a voter that has not been heard, and is not known to be down yet.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// For one that is heard. On the thinnest line it may owe an answer in each of thousands of cells, but it may also be a liar.
+const LONG_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct LastCall {
     /// The voters at the last round of asking. A log that has been taken since may have others.
     pub known: Vec<MemberId>,
     /// Those that were not down then, and had yet to answer.
+    pub asked: Vec<MemberId>,
+    /// Those of them whose peers are heard, and have not said that they have no replica to answer from.
     pub in_reach: Vec<MemberId>,
-    pub ends: Option<Time>,
+    pub asked_at: Time,
+    /// When there were first enough answers.
+    pub began: Option<Time>,
 }
 
 impl Confirmation {
@@ -35,15 +41,17 @@ impl Confirmation {
         let silent = Vec::from_iter(voters.filter(|&id| id != me && answer_of(id).is_none()));
         // The wait begins only once all have been asked.
         if silent.iter().any(|id| !self.last_call.known.contains(id)) {
-            self.last_call.ends = None;
+            self.last_call.began = None;
             self.hurry();
             return true;
         }
-        if !silent.iter().any(|id| self.last_call.in_reach.contains(id)) {
+        if !silent.iter().any(|id| self.last_call.asked.contains(id)) {
             return false;
         }
-        let ends = *self.last_call.ends.get_or_insert(now + PATIENCE);
+        let is_any_in_reach = silent.iter().any(|id| self.last_call.in_reach.contains(id));
+        let ends = *self.last_call.began.get_or_insert(now) + if is_any_in_reach { LONG_PATIENCE } else { PATIENCE };
         self.wake = self.wake.min(ends);
-        now < ends
+        // Only a round of asking tells who is heard by now, and a busy peer's may come late.
+        self.last_call.asked_at < ends
     }
 }

@@ -39,6 +39,7 @@
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
 mod answers;
+mod doubt;
 mod hearsay;
 mod incarnations;
 mod last_call;
@@ -49,6 +50,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Index, MemberId, PeerId, Time};
 
 use self::answers::Answer;
+pub use self::doubt::{Act, Doubt};
 pub use self::hearsay::Refutation;
 pub(crate) use self::incarnations::{Incarnations, PlacedIncarnation};
 use self::last_call::LastCall;
@@ -91,19 +93,6 @@ struct CatchUp {
     was_behind: bool,
 }
 
-/// What is known against an unconfirmed member's disk. The numbers rank it, and the order is that of the disk format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Doubt {
-    /// Nothing, as after a reboot.
-    Unproven = 0,
-    /// Its files are not the ones that were last written, though they may hold the same.
-    Copied = 2,
-    /// A later copy of it has run, as its own machine or its own signature shows.
-    Outdated = 3,
-    /// Somebody says so, which is only [`hearsay`].
-    Contested = 1,
-}
-
 /// What an unconfirmed member says of its own disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum DiskClaim {
@@ -112,13 +101,6 @@ pub(crate) enum DiskClaim {
     OwnersWord,
     /// It is no witness.
     Doubted,
-}
-
-impl Doubt {
-    /// Whether a later copy is known, or said, to have run.
-    pub fn suspects_later_copy(self) -> bool {
-        matches!(self, Self::Contested | Self::Outdated)
-    }
 }
 
 impl Confirmation {
@@ -223,14 +205,29 @@ impl Group {
         if let Phase::Unconfirmed(confirmation) = &self.phase { confirmation.own_end } else { None }
     }
 
+    /// Whether it is unconfirmed for want of a mark, and nothing is known against its disk.
+    pub fn has_only_rebooted(&self) -> bool {
+        self.repute() == Repute::Unconfirmed(Doubt::Unproven)
+    }
+
+    pub fn votes_alone(&self) -> bool {
+        self.configs().iter().all(|config| config.has_only(self.me))
+    }
+
     /// For a replica that has just been read from disk. It has no effect where the others could go on without it.
     pub fn await_poll(&mut self) {
         let (configs, is_needed) = (self.configs(), |config: &Configuration| config.depends_on(self.me));
         self.awaits_poll = match self.doubt() {
             None => configs.iter().any(is_needed),
-            // A lone voter, or one of an unsettled pair, polls once it has its answers.
+            // One of an unsettled pair polls once it has its answers.
             Some(_) => configs[0].voters().count() == 2 && configs.iter().all(|it| is_needed(it) && !it.unsettled),
         };
+        // A lone voter needs no answers, so it need not wait for its turn to ask for them.
+        if self.votes_alone()
+            && let Phase::Unconfirmed(confirmation) = &mut self.phase
+        {
+            confirmation.needs_poll = true;
+        }
     }
 
     /// Somebody tells of an entry beyond this log. Returns whether the disk is old if that is true. If not, the others may

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wire::{MemberId, Time};
+use wire::{MemberId, PeerId, Time};
 
 use crate::{Group, Message};
 
@@ -17,7 +17,7 @@ pub(crate) struct NewsDebts(Vec<(Option<MemberId>, Time)>);
 impl Group {
     /// Learns the incarnations that a message carries, and says whether it counts. One from a sender who is too far in
     /// debt is dropped whole, as if it had been lost.
-    pub(crate) fn take_incarnations(&mut self, now: Time, message: &Message) -> bool {
+    pub(crate) fn take_incarnations(&mut self, now: Time, teller: PeerId, message: &Message) -> bool {
         self.news_debts.0.retain(|&(_, paid_at)| now < paid_at);
         let sender = self.config().get(message.from).map(|it| it.id);
         let paid_at = self.news_debts.0.iter().find(|(it, _)| *it == sender).map_or(now, |&(_, at)| at);
@@ -25,7 +25,7 @@ impl Group {
             return false;
         }
         let before = self.incarnations.clone();
-        let is_current = self.reconcile_incarnations(now, message);
+        let is_current = self.reconcile_incarnations(now, teller, message);
         if self.incarnations != before {
             self.news_debts.0.retain(|(it, _)| *it != sender);
             self.news_debts.0.push((sender, paid_at + COST));

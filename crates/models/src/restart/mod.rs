@@ -18,6 +18,7 @@ mod log;
 pub mod lost;
 pub mod marked;
 pub mod receipts;
+pub mod serials;
 mod steps;
 mod symmetry;
 pub mod thaw;

@@ -227,6 +227,10 @@ impl Audience {
         self.len() >= CROWD || self.has_relays()
     }
 
+    pub fn watchers(&self) -> impl Iterator<Item = Contact> {
+        self.watchers.values().map(|watcher| watcher.contact)
+    }
+
     pub fn candidates(&self) -> impl Iterator<Item = (Contact, Vitals)> {
         // A coordinator that is overrun from the start lets nobody enter, and knows only the relays that it inherited.
         let vitals = |watcher: &Watcher| watcher.vitals.or_else(|| self.tree.vitals_of(watcher.contact.id));

@@ -273,6 +273,10 @@ impl Coordinator {
         self.audience.stream_kbit
     }
 
+    pub fn watchers(&self) -> impl Iterator<Item = Contact> {
+        self.audience.watchers()
+    }
+
     /// The watchers, any of whom might make a better coordinator.
     pub fn candidates(&self) -> impl Iterator<Item = (Contact, Vitals)> {
         self.audience.candidates()

@@ -32,6 +32,8 @@ use self::recovery::sleeping::SleepingLogs;
 #[cfg(test)]
 pub(crate) use self::recovery::sleeping::{SetAside, SleepingRecord};
 pub(crate) use self::recovery::sleeping::{sleeping_seats, superseded_log};
+#[cfg(test)]
+pub(crate) use self::recovery::verdict::Charge;
 pub(crate) use self::recovery::verdict::Verdict;
 use self::replica::{Fate, Replica};
 use self::restoring::Restoring;
@@ -64,7 +66,9 @@ pub(crate) struct Host {
     deposits: Deposits,
     allowance: Allowance,
     polling: Polling,
-    pub verdict: Verdict,
+    /// Some who know better may be unable to be called, and have yet to be given time to call.
+    expects_callers: bool,
+    verdict: Verdict,
     former: FormerCells,
     dirty: Vec<CellId>,
     upkeep: Upkeep,
@@ -344,14 +348,22 @@ impl Host {
         needing.for_each(|replica| replica.mend(env));
     }
 
-    pub fn on_written(&mut self, cell: CellId, write: u64) {
+    pub fn on_written(&mut self, env: &mut Env, cell: CellId) {
         if let Some(replica) = self.touch(cell) {
-            replica.group.written(write);
+            replica.group.written(env.disk.durable());
         }
+        env.serial.on_written(&env.net, &env.disk);
+        self.tell_serial(env, cell);
     }
 
     pub fn wake(&self) -> Time {
         self.timers.first().map_or(Time::NEVER, |&(time, _)| time)
+    }
+
+    /// The first drive. The poll waits for the next, by when the shell has said whether this peer is a door.
+    pub fn start(&mut self, env: &mut Env) {
+        self.drive_replicas(env);
+        self.save_verdict(env);
     }
 
     /// Drives every replica that something has happened to, or whose time has come.

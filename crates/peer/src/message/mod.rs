@@ -21,6 +21,7 @@ mod poll;
 mod request;
 mod route;
 mod seat;
+mod serial;
 mod signing;
 mod successor;
 mod thaw;
@@ -51,6 +52,7 @@ pub(crate) use self::poll::{Known, PollTalk};
 pub(crate) use self::request::{CellMessage, CellRequest, Certified, Entrance, WATCH_LEASE};
 pub(crate) use self::route::{Assertion, Footing, Hint, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
+pub(crate) use self::serial::{FolderId, Serial, SerialTalk};
 pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
@@ -99,6 +101,7 @@ pub(crate) enum Message {
     Bundle(Bundle),
     /// Those that the sender knows. If it is one, that comes first.
     Doors(Vec<wire::Door>),
+    Serial(SerialTalk),
 }
 
 /// What a sender must have shown for its message to count.
@@ -129,7 +132,10 @@ impl Message {
             Self::Overlay(_) | Self::Providers(Some(_)) | Self::Successor(_) | Self::Order(_) => Needs::Nothing,
             // Silence would tell an old folder that it is current, and the answer is only a number.
             Self::Poll(_, PollTalk::Ask(_)) => Needs::Nothing,
-            Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
+            Self::Poll(_, PollTalk::Answer(..)) => Needs::Admission,
+            // It proves itself, and an old disk may not know who has been admitted since.
+            Self::Serial(SerialTalk::Show(_)) => Needs::Nothing,
+            Self::Serial(SerialTalk::Tell(_)) => Needs::Lineage,
             Self::Group(..) | Self::Append(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
             Self::Overview(_) | Self::Doors(_) => Needs::Admission,
@@ -220,6 +226,15 @@ impl Message {
             }
     }
 
+    /// The cell whose state it asks for, without becoming a watcher.
+    pub fn looks_at(&self) -> Option<CellId> {
+        match *self {
+            Self::Request(cell, CellRequest::Audit(_) | CellRequest::Snapshot(_) | CellRequest::Cut(..))
+            | Self::Route(cell, RouteTalk::Peek | RouteTalk::Afar(..)) => Some(cell),
+            _ => None,
+        }
+    }
+
     /// Whether a traveller waits for it, and nothing follows it that would show its loss.
     pub fn is_step_of_a_crossing(&self) -> bool {
         match self {
@@ -255,6 +270,7 @@ impl Message {
                 None
             }
             Self::Poll(..)
+            | Self::Serial(_)
             | Self::Friends { .. }
             | Self::HostName(_)
             | Self::Doors(_)

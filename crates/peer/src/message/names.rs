@@ -25,6 +25,7 @@ pub(crate) fn kinds(message: &Message) -> Vec<String> {
         Message::Chunk(_, it) => vec![of(it)],
         Message::Compare(_, it) => vec![of(it)],
         Message::Poll(_, it) => vec![of(it)],
+        Message::Serial(it) => vec![of(it)],
         Message::Deposit { talk, .. } => vec![of(&**talk)],
         Message::Admission(it) => vec![of(it)],
         Message::Append(_, it) => vec![of(it)],

@@ -4,12 +4,15 @@ use group::Era;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Index, Version};
 
+use super::Serial;
+
 /// Between a lone voter that cannot prove its disk current, and whoever it remembers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PollTalk {
     /// My logs of these cells end here, in these eras. Do you know of more?
     Ask(Vec<(CellId, Era, Index)>),
-    Answer(Vec<(CellId, Known)>),
+    /// With the asker's serials.
+    Answer(Vec<(CellId, Known)>, Vec<Serial>),
 }
 
 /// How far somebody knows a cell to have got.

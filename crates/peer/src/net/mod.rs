@@ -525,7 +525,7 @@ fn class_of(message: &Message) -> Class {
         Message::Friends { .. } | Message::Admission(_) | Message::Providers(None) | Message::Deposit { .. } => {
             Class::Lookup
         }
-        Message::Chunk(..) | Message::Poll(..) => Class::Event,
+        Message::Chunk(..) | Message::Poll(..) | Message::Serial(_) => Class::Event,
         Message::Bundle(_) => bundles::CLASS,
     }
 }
@@ -551,6 +551,10 @@ impl Liveness for Peers<'_> {
 
     fn is_silent(&self, peer: PeerId) -> bool {
         self.net.links.silent_since(self.net.now, peer).is_some()
+    }
+
+    fn is_heard(&self, peer: PeerId) -> bool {
+        self.net.is_responsive(peer)
     }
 
     fn quit_after_us(&self, peer: PeerId) -> bool {

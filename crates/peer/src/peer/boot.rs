@@ -26,6 +26,7 @@ use crate::io::{PEER_SHELF, Unreadable};
 use crate::net::{Net, Providers, RendezvousPeers};
 use crate::player::{ARRIVING, Player};
 use crate::routes::Routes;
+use crate::serials::{KeptSerials, OwnSerial};
 use crate::sizes::SMALL_WORLD;
 use crate::succession::{Announcer, Heard, LeftBehind};
 use crate::{Boot, Origin};
@@ -117,11 +118,18 @@ impl Peer {
             Some(unproven) => unproven.branch(&mut rng),
             None => Stamp::first(&mut rng),
         };
-        let disk = Disk::new(stamp, guard.counter);
+        let mut disk = Disk::new(stamp, guard.counter);
+        let mut serial = OwnSerial::load(record(Record::Folder), &entropy.to_le_bytes());
+        if record(Record::Stamp).is_none() {
+            serial.draw_id(&mut disk);
+        } else if doubt >= Some(Doubt::Copied) {
+            serial.take_a_new_id(&mut disk);
+        }
         let mut env = Env {
             game,
             net,
             disk,
+            serial,
             routes: Routes::default(),
             chunks: Chunks::new(&chunks),
             feeds: Feeds::new(game),
@@ -134,7 +142,7 @@ impl Peer {
         let former = record(Record::FormerCells).and_then(|former| decode(former).ok()).unwrap_or_default();
         let mut host = Host::load(&mut env, cells, former, doubt)?;
         host.load_dormant(record(Record::Dormant));
-        host.verdict = record(Record::Verdict).and_then(|verdict| decode(verdict).ok()).unwrap_or_default();
+        host.load_verdict(record(Record::Verdict), record(Record::Charge));
         for clocks in [Record::Clocks, Record::NewClocks] {
             let clocks: Clocks = record(clocks).and_then(|clocks| decode(clocks).ok()).unwrap_or_default();
             host.set_clocks(now, clocks.at(date));
@@ -144,7 +152,7 @@ impl Peer {
             super::orders::begin_with_latest_rules(&mut env);
         }
         // Every replica's doubt of its disk must be in the first batch, whose mark will vouch for the disk.
-        host.drive(&mut env);
+        host.start(&mut env);
         let remembered = record(Record::Whereabouts).and_then(|whereabouts| decode(whereabouts).ok());
         let friends = Friends::load(record(Record::Friends), me.id, &name);
         let applicant = invite.filter(|_| !env.net.lineages.is_admitted(me.id));
@@ -173,6 +181,7 @@ impl Peer {
             inquiries,
             approval_request: Default::default(),
             friends,
+            serials: KeptSerials::load(record(Record::Serials)),
             host_names,
             doors,
             visitor: None,

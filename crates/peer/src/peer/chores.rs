@@ -111,6 +111,7 @@ impl Peer {
             (!self.host.new_clocks.is_empty()).then(|| self.save_clocks());
         }
         self.save_reach();
+        self.serials.save(&mut self.env.disk);
         self.remember((self.rounds + 1).is_multiple_of(5));
         let name = self.player.name(&self.env);
         if self.visitor.is_none() {

@@ -9,7 +9,7 @@ use super::visitor::may_come_from_a_door;
 use crate::cell::tree::ROOT;
 use crate::feed::WithReceipt;
 use crate::message::{
-    Answer, BanTalk, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk, WordTalk,
+    Answer, BanTalk, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk, SerialTalk, WordTalk,
 };
 use crate::net::Signal;
 use crate::{Effect, admission};
@@ -62,6 +62,7 @@ impl Peer {
                     self.env.feeds.report_uplink(net, &mut self.env.routes);
                 }
                 link::Output::Message { from, head, body } => {
+                    self.serials.on_heard(net, from);
                     match admission::read(&mut self.env, &self.host, from, &head) {
                         Some(message)
                             if self.env.net.links.lent_key(from.id).is_some() && !may_come_from_a_door(&message) => {}
@@ -93,7 +94,10 @@ impl Peer {
                             self.player.cell().filter(led).into_iter().for_each(|cell| routes.doubt(net, cell));
                         }
                         Health::Down => net.overlay.lost(peer),
-                        Health::Up => net.links.contact(peer).into_iter().for_each(|it| admission::heard(net, it)),
+                        Health::Up => {
+                            net.links.contact(peer).into_iter().for_each(|it| admission::heard(net, it));
+                            self.serials.on_back(net, peer);
+                        }
                     }
                     if self.rendezvous_peers.includes(peer) {
                         self.rendezvous_peers.tend(net);
@@ -119,6 +123,7 @@ impl Peer {
                 link::Output::Restarted(peer) => {
                     self.env.feeds.on_restart(peer);
                     self.friends.on_restart(peer);
+                    self.serials.on_back(net, peer);
                     self.doors.on_restart(net, peer);
                     self.successors.on_restart(peer);
                     net.lineages.on_restart(peer);
@@ -171,6 +176,9 @@ impl Peer {
     fn obey(&mut self, from: Contact, message: Message, body: Blob) {
         let (env, host) = (&mut self.env, &mut self.host);
         tracing::trace!(own = from.id == env.net.me.id, kinds = crate::message::kinds(&message).join(", "), "obey");
+        if let Some(cell) = message.looks_at().filter(|_| env.net.asker.is_none()) {
+            host.tell_serial_to(env, cell, from);
+        }
         match message {
             _ if host.gainsays(&env.net, from.id, &message) => {}
             Message::Overlay(message) => {
@@ -328,13 +336,20 @@ impl Peer {
             Message::Poll(nonce, PollTalk::Ask(cells)) => {
                 let seen = |cell| {
                     self.player
-                        .seen(cell)
+                        .ever_seen(cell)
                         .max(env.feeds.replicated_view(cell).map(|it| (Era::of(it.epoch), it.version)))
                 };
                 let answer = host.answer_poll(from.id, &cells, seen);
-                env.net.send(&from, Message::Poll(nonce, PollTalk::Answer(answer)));
+                env.net.send(&from, Message::Poll(nonce, PollTalk::Answer(answer, self.serials.of(from.id))));
             }
-            Message::Poll(nonce, PollTalk::Answer(known)) => host.on_poll_answer(env, from.id, nonce, &known),
+            Message::Poll(nonce, PollTalk::Answer(known, serials)) => {
+                host.on_serials_shown(env, from.id, &serials);
+                host.on_poll_answer(env, from.id, nonce, &known)
+            }
+            Message::Serial(SerialTalk::Tell(serial)) => {
+                self.serials.on_told(&mut env.net, &mut env.disk, from, serial)
+            }
+            Message::Serial(SerialTalk::Show(serials)) => host.on_serials_shown(env, from.id, &serials),
             Message::Friends { known, answer } => self.friends.on_told(&mut env.net, from, known, answer),
             Message::Chunk(hash, talk) => {
                 matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));

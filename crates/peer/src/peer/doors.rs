@@ -9,6 +9,7 @@ impl Peer {
     /// Before the first input: this peer's shell takes WebSockets at this address.
     pub fn open_door(&mut self, url: DoorUrl) {
         self.doors.open(&mut self.env.net, url);
+        self.host.expect_callers();
     }
 
     /// Why this door must send its visitors elsewhere, if it must. The words are for them.

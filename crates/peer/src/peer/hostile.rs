@@ -480,7 +480,9 @@ impl Peer {
                 let report = Report { round, successor, thaw: None, claimant: None, moves, has_room: true };
                 Message::Answer(cell, Answer::Thaw { ward, report, wants: Wants { promises: false, log: false } })
             }
-            Lie::Ahead(nonce) => Message::Poll(nonce, PollTalk::Answer(vec![(cell, Known::Hosted(Index(1 << 40)))])),
+            Lie::Ahead(nonce) => {
+                Message::Poll(nonce, PollTalk::Answer(vec![(cell, Known::Hosted(Index(1 << 40)))], Vec::new()))
+            }
             Lie::Hosts(voters, number) => {
                 let (epoch, config, coordinator) = (Epoch(number), Index(number), voters.first().copied());
                 Message::Route(cell, RouteTalk::Here(Hint { epoch, coordinator, config, voters, ..Hint::default() }))

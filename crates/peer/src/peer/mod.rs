@@ -57,6 +57,7 @@ use crate::inquiries::Inquiries;
 use crate::net::{Goodbye, RendezvousPeers};
 use crate::overview::Overviews;
 use crate::player::Player;
+use crate::serials::KeptSerials;
 use crate::succession::{Announcer, Heard};
 use crate::{Batch, Effect, Input};
 
@@ -79,6 +80,7 @@ pub struct Peer {
     player: Player,
     inquiries: Inquiries,
     friends: Friends,
+    serials: KeptSerials,
     status_askers: Vec<waiting::StatusAsker>,
     host_names: HostNames,
     doors: Doors,
@@ -387,7 +389,7 @@ impl Peer {
         loop {
             while let Some(waiter) = self.env.disk.next_released() {
                 match waiter {
-                    Waiter::Replica(cell) => self.host.on_written(cell, self.env.disk.durable()),
+                    Waiter::Replica(cell) => self.host.on_written(&mut self.env, cell),
                     Waiter::Player => self.player.wake = self.env.net.now,
                     Waiter::Send(to, message) => self.env.net.send(&to, *message),
                     Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),

@@ -27,6 +27,9 @@ impl Sharing {
                 Record::Stamp
                 | Record::Anchor
                 | Record::Verdict
+                | Record::Charge
+                | Record::Folder
+                | Record::Serials
                 | Record::FormerCells
                 | Record::Whereabouts
                 | Record::Bearing

@@ -52,6 +52,8 @@ pub(crate) struct RollbackGuard {
     next: Option<Anchor>,
     /// That of the log's last commit.
     mark: Option<Mark>,
+    /// The mark that was found is another copy's. It stays until this one takes part, since that copy may be put back.
+    spares_mark: bool,
     last_commit: last_commit::Writer,
 }
 
@@ -89,13 +91,16 @@ impl RollbackGuard {
             guard.counter = Some(own);
         }
         // The peer is about to vouch for all that it finds, so a backup with less must not pass from now on.
-        if let Some((file, mark)) = outside.mark.as_ref().zip(guard.mark.and_then(|mark| stored::mark(records, mark))) {
+        let proven = guard.mark.and_then(|mark| stored::mark(records, mark));
+        if let Some((file, mark)) = outside.mark.as_ref().zip(proven) {
             file.keep(mark)?;
         }
+        let spares_mark = guard.mark.is_some() && (proven.is_none() || guard.copied);
         let next = Some(Anchor::create(folder, recorded)?.sync()?);
         let mark = stored::last_batch(records).map(|(mark, _)| mark);
         let last_commit = Default::default();
-        Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next, mark, last_commit }, guard))
+        let folder = folder.to_owned();
+        Ok((Self { folder, outside, named: None, spare: None, next, mark, spares_mark, last_commit }, guard))
     }
 
     /// What the peer's next commit must include. Its first records every doubt that the old anchor cast, so no earlier
@@ -123,7 +128,9 @@ impl RollbackGuard {
 
     /// Follows each commit. After an error, call it again: a witness that was left behind would vouch for an old backup.
     pub fn keep(&mut self, mark: Mark, counter: Option<Counter>) -> io::Result<()> {
-        self.outside.mark.as_ref().map_or(Ok(()), |file| file.keep(mark))?;
+        if counter.is_some() || !self.spares_mark {
+            self.outside.mark.as_ref().map_or(Ok(()), |file| file.keep(mark))?;
+        }
         self.outside.counter.as_mut().zip(counter).map_or(Ok(()), |(file, counter)| file.keep(counter))?;
         let forgotten = if self.named.is_none() { anchor::forget_a_move(&self.folder) } else { Ok(()) };
         let noted = self.last_commit.note(&self.folder, mark, self.mark).and(forgotten);

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use group::Doubt;
+use group::{Act, Doubt};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, ChunkRef, Contact, MemberId, PeerId, Tick, Time, encode};
 
@@ -196,6 +196,10 @@ impl Seats {
 
     /// A founder's seat. Nobody may be told of it before it is on disk.
     pub fn keep(&mut self, env: &mut Env, child: CellId) -> MemberId {
+        // Nothing lifts a seat's doubt, and a lone founder would never open. No other copy can have filled a new seat.
+        if self.prepared.get(&child).and_then(|it| it.doubt).is_some_and(|doubt| !doubt.allows(Act::GiveBirth)) {
+            self.prepared.remove(&child);
+        }
         let draw = || {
             let prepared = Prepared { seat: MemberId::draw(&mut env.secrets), doubt: None };
             env.disk.edit(Edit::Put(prepared_key(child), encode(&prepared)));

@@ -4,6 +4,7 @@ pub(super) mod given_up;
 pub(super) mod lost_seats;
 pub(super) mod orphans;
 pub(super) mod poll;
+mod serials;
 pub(super) mod sleeping;
 mod twins;
 pub(super) mod unborn;

@@ -8,6 +8,9 @@
 //! A mark does not spare it the poll, since the later copy may have run on another machine. Only admitted peers are heard.
 //! No answer is signed, so it only contests the disk: see [`super::verdict`].
 //!
+//! Each answer also has the asker's [serials](crate::serials), which do not depend on what the answerer still knows of any cell.
+//! Pages, and peers without UDP, cannot be asked. They show theirs when they call, and a door that has rebooted gives them a whole poll for that.
+//!
 //! Nobody's silence proves anything, so the poll is only one of the rollback guard's witnesses (see [`crate::Guard`]).
 //! It is repeated for as long as a replica waits, which is how an old copy finds those who have gone on without it.
 
@@ -75,9 +78,22 @@ impl Polling {
             *self = Self::Wanted;
         }
     }
+
+    /// Gives everybody a whole poll's time from now.
+    pub(super) fn prolong(&mut self) {
+        match self {
+            Self::Open(poll) => poll.rounds = 0,
+            Self::Idle | Self::Wanted | Self::Closed => *self = Self::Wanted,
+        }
+    }
 }
 
 impl Host {
+    /// This peer is a door.
+    pub fn expect_callers(&mut self) {
+        self.expects_callers = self.replicas.values().any(|it| it.group.needs_poll() && it.group.has_only_rebooted());
+    }
+
     pub(in crate::host) fn begin_poll(&mut self, env: &mut Env) {
         let all = || self.replicas.values();
         let can_be_contradicted = all().filter(|it| claimed_end(&it.group).is_some());
@@ -85,7 +101,7 @@ impl Host {
         let asked = can_be_contradicted.chain(others.take(MAX_LARGER_GROUPS));
         let cells = asked.map(|it| (it.cell, it.group.era(), it.group.own_end().unwrap_or(it.group.last_index())));
         let waiting = Vec::from_iter(all().filter(|it| it.group.needs_poll()).map(|it| it.cell));
-        self.polling = match waiting.is_empty() {
+        self.polling = match waiting.is_empty() && !self.verdict.has_a_charge() {
             true => Polling::Idle,
             false => Polling::Open(Poll {
                 nonce: env.net.rng.u64(..),
@@ -95,6 +111,7 @@ impl Host {
                 rounds: 0,
             }),
         };
+        env.serial.is_held &= !matches!(self.polling, Polling::Idle);
         self.ask_the_silent(env);
     }
 
@@ -118,7 +135,7 @@ impl Host {
         for contact in &silent {
             env.net.send(contact, Message::Poll(poll.nonce, PollTalk::Ask(poll.cells.clone())));
         }
-        if silent.is_empty() {
+        if silent.is_empty() && !self.expects_callers {
             self.close_poll(env);
         }
     }
@@ -129,6 +146,8 @@ impl Host {
             let refutations = self.replicas.get_mut(&cell).map(|it| it.group.take_refutations());
             self.hear_refutations(env, cell, refutations.unwrap_or_default());
         }
+        self.press_charge(env);
+        (self.expects_callers, env.serial.is_held) = (false, false);
         for cell in poll.waiting {
             let Some(group) = self.touch(cell).map(|it| &mut it.group).filter(|it| it.needs_poll()) else { continue };
             group.on_polled(env.net.now);
@@ -162,6 +181,8 @@ impl Host {
             (ours > last).then_some((cell, Known::Logged(ours)))
         };
         known.extend(cells.iter().filter_map(logged));
+        // Only the asker can tell whether a version is beyond its log. Most are not, and they must push nothing else out.
+        known.sort_by_key(|(_, known)| matches!(known, Known::Seen(_)));
         known.truncate(MAX_CELLS);
         known
     }
@@ -173,7 +194,7 @@ impl Host {
             return;
         }
         let now = env.net.now;
-        poll.answered.extend((!has_more).then_some(from));
+        poll.answered.extend((!has_more && env.net.links.lent_key(from).is_none()).then_some(from));
         let is_complete = env.net.acquaintances().iter().all(|contact| poll.answered.contains(&contact.id));
         self.on_poll_answered_by(from);
         for &(cell, known) in known.iter().take(MAX_CELLS) {
@@ -189,7 +210,7 @@ impl Host {
                 }
             }
         }
-        if is_complete {
+        if is_complete && !self.expects_callers {
             self.close_poll(env);
         }
     }

@@ -62,6 +62,8 @@ pub(super) struct Replica {
     pub changed: Time,
     /// Where its log ended when it was loaded or made.
     pub first_end: Index,
+    /// Where it ended when it last raised the folder's serial.
+    pub numbered_end: Index,
     pub pulse: Pulse,
     /// At most one of these two. With neither, the cell sleeps.
     awake: Option<Box<Awake>>,
@@ -140,6 +142,7 @@ impl Replica {
         let mut replica = Self {
             cell,
             first_end: group.last_index(),
+            numbered_end: Index(0),
             group,
             clock,
             loaded: Some(now),
@@ -440,6 +443,7 @@ impl Replica {
         }
         let stays = self.contain(env, |replica, env| replica.carry_out(env, outputs)).unwrap_or(true);
         if wrote && stays {
+            self.raise_serial(env);
             env.disk.wait(Waiter::Replica(self.cell));
         }
         // Credit for upkeep, and the end of a goodbye, wait for every write.

@@ -38,6 +38,7 @@ impl Host {
                     host.promises.load(env, cell, &mut group, decode(bond).map_err(|_| Unreadable(bond_key(cell)))?);
                 }
                 group.await_poll();
+                env.serial.is_held |= group.needs_poll();
                 host.insert(env, cell, group, Clock::new(env.net.now));
                 if record(diverged_key(cell)).is_some() {
                     host.touch(cell).into_iter().for_each(|replica| replica.halt(env, Trouble::Diverged));

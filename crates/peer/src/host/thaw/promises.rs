@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use group::{Doubt, Group};
+use group::{Act, Group};
 use link::Condition;
 use wire::{Blob, Bytes, CellId, ChunkRef, Time, encode};
 
@@ -274,8 +274,7 @@ impl Inquiry {
 
     fn should_promise(&self, env: &Env, cell: CellId, group: &Group) -> bool {
         let (net, voters) = (&env.net, group.config().voters().count());
-        let is_old = group.doubt().is_some_and(Doubt::suspects_later_copy);
-        let is_sound = !group.is_halted() && !is_old && net.condition() == Condition::Well;
+        let is_sound = !group.is_halted() && group.may(Act::Promise) && net.condition() == Condition::Well;
         let is_frozen = group.adrift_since().is_some_and(|since| net.now >= self.since.max(since + PATIENCE))
             && !can_resume(net, group);
         let can_thaw = quorum(voters, env.planted) <= voters && part(net) >= Part::Joins;
@@ -367,6 +366,9 @@ impl Inquiry {
         let talk = if self.wanted_release || is_rivalled {
             ThawTalk::Release { round: bond.round, member: group.me() }
         } else if *is_held && !wants_log {
+            return false;
+        } else if !is_held && !group.may(Act::Promise) {
+            // The bond was made before the disk fell into doubt, or on the folder that this is a copy of.
             return false;
         } else if env.disk.durable() >= *written {
             let (round, member, epoch, mut manifest) = (bond.round, group.me(), group.epoch(), manifest.clone());

@@ -15,7 +15,7 @@ mod roll_call;
 use std::collections::BTreeMap;
 
 use group::records::{BEYOND, Stored};
-use group::{Doubt, Group};
+use group::{Act, Doubt, Group};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, MemberId, decode, encode};
 
@@ -101,7 +101,7 @@ impl SleepingLog {
 
     /// Whether it could count in a majority, were it awake.
     fn is_fit(&self) -> bool {
-        self.may_wake() && self.about.bond.is_none() && self.group.doubt() <= Some(Doubt::Unproven)
+        self.may_wake() && self.about.bond.is_none() && self.group.may(Act::Witness)
     }
 
     /// An outdated log that its group depends on would have the whole folder taken for an old copy.

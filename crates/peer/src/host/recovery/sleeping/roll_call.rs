@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use group::{Doubt, Group, Position, Proof, Standpoint};
+use group::{Act, Group, Position, Proof, Standpoint};
 use wire::{CellId, Contact, Index, MemberId, PeerId, Time};
 
 use super::{Reason, SleepingLog};
@@ -87,7 +87,7 @@ impl Host {
         theirs: Position,
         from: Standpoint,
     ) {
-        let can_vote = |it: &&Group| !it.is_halted() && !it.is_suspended() && it.doubt() <= Some(Doubt::Unproven);
+        let can_vote = |it: &&Group| !it.is_halted() && !it.is_suspended() && it.may(Act::Witness);
         let awake = self.replicas.get(&cell).map(|it| &it.group).filter(can_vote);
         let asleep = self.sleeping_in(cell).iter().filter(|it| it.is_fit()).map(|it| &it.group);
         if let Some(group) = awake.into_iter().chain(asleep).find(|it| it.me() == seat && !it.contradicts(&theirs)) {
