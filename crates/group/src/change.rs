@@ -240,6 +240,13 @@ impl Group {
         unapplied.any(|(_, entry)| matches!(entry.payload, Payload::Change(_)))
     }
 
+    /// Whether it has logged the change that leaves it the only voter. The restart rule counts on two things. That entry is sent only
+    /// once it is on this disk, so a disk that lacks it has gone back. And no action follows it until it is applied, so it can be dropped.
+    pub(crate) fn is_about_to_vote_alone(&self) -> bool {
+        let leaves_only_us = || self.logged(self.last_index(), &[]).last().is_some_and(|it| it.after.has_only(self.me));
+        self.node.has_pending_change() && self.config().voters().count() == 2 && leaves_only_us()
+    }
+
     /// The changes that `message` would have this member sign, each with its index and the configuration before it.
     pub fn uncertified_changes(&self, message: &Message) -> Vec<(Index, Configuration, Change)> {
         let is_change = |entry: &Entry| matches!(entry.payload, Payload::Change(_));

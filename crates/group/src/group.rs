@@ -319,7 +319,7 @@ impl Group {
 
     /// Whether a proposal would be taken now.
     pub fn is_open(&self) -> bool {
-        self.is_staying() && !self.lags_behind_change()
+        self.is_staying() && !self.lags_behind_change() && !self.is_about_to_vote_alone()
     }
 
     /// Whether this member coordinates, and is not handing over.

@@ -17,7 +17,7 @@ pub(crate) struct Held {
     pub ready: Option<u64>,
     /// The same for the entries that it seals.
     pub seals: Option<u64>,
-    /// It changed the epoch, the vote or the incarnations, or left one voter, so not even a coordinator may speak
+    /// It changed the epoch, the vote or the incarnations, or leaves one voter, so not even a coordinator may speak
     /// before it is durable.
     solemn: bool,
     pub can_wait: bool,
@@ -69,7 +69,10 @@ impl Group {
         // The other of two leaves once it hears that we vote alone, and without it we could never learn that again.
         let is_left_alone = self.outputs.iter().any(|out| matches!(out, Output::ConfigurationChanged))
             && self.config().has_only(self.me);
-        let (solemn, seals) = (self.has_new_hard_state() || is_left_alone, self.unsealed.take());
+        let logs_being_left = self.node.is_leader()
+            && self.is_about_to_vote_alone()
+            && self.outputs.iter().any(|out| matches!(out, Output::Put(slot, _) if records::ENTRIES.contains(slot)));
+        let (solemn, seals) = (self.has_new_hard_state() || is_left_alone || logs_being_left, self.unsealed.take());
         let edits = self.outputs.iter().filter(|out| matches!(out, Output::Put(..) | Output::Erase(_))).count();
         let can_wait = std::mem::take(&mut self.slack.edits) == edits && !solemn && seals.is_none();
         let writes = solemn || edits > 0 || seals.is_some();

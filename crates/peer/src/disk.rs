@@ -127,10 +127,12 @@ impl Stamp {
             // A mark speaks only of this machine. The folder may have been away, and what is here now its backup.
             Some(mark) if self.reaches(mark) => guard.copied.then_some(Doubt::Copied),
             Some(mark) if mark.0[8..] == self.lineage => Some(Doubt::Outdated),
+            _ if guard.copied => Some(Doubt::Copied),
             // Another copy has been started here, which may have been the older one.
-            Some(_) => Some(Doubt::Copied),
-            None if guard.copied => Some(Doubt::Copied),
-            None => Some(if guard.suspect { Doubt::Contested } else { Doubt::Unproven }),
+            Some(mark) if mark.batch() >= self.counter.batch => Some(Doubt::Copied),
+            // No later state of this folder has left that. It may have run under another name since, as the counter would know.
+            Some(_) if guard.counter.is_none() => Some(Doubt::Contested),
+            Some(_) | None => Some(if guard.suspect { Doubt::Contested } else { Doubt::Unproven }),
         }
     }
 
@@ -422,4 +424,16 @@ fn an_edit_that_can_wait_goes_ahead_of_the_next_in_its_batch_or_alone_when_it_is
     disk.edit_by(Time(400), put(Record::Habit));
     disk.wait(Waiter::Player);
     assert!(disk.take_batch(due).is_some());
+}
+
+#[test]
+fn a_mark_from_before_the_folder_last_ran_does_not_make_it_a_copy() {
+    let (rng, at) = (&mut Rng::with_seed(0), |batch| Counter { run: 1, batch });
+    let first = Stamp { counter: at(10), ..Stamp::first(rng) };
+    let renamed = Stamp { counter: at(20), ..first.branch(rng) };
+    let guard = |of: Stamp, counter| Guard { mark: Some(of.mark()), counter, ..Guard::default() };
+    assert_eq!(renamed.doubt(guard(first, Some(at(20)))), Some(Doubt::Unproven));
+    assert_eq!(renamed.doubt(guard(first, None)), Some(Doubt::Contested));
+    assert_eq!(renamed.doubt(Guard { copied: true, ..guard(first, Some(at(20))) }), Some(Doubt::Copied));
+    assert_eq!(first.doubt(guard(renamed, Some(at(10)))), Some(Doubt::Copied));
 }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use wire::{Epoch, MemberId, PeerId, Time};
+use wire::{Epoch, Index, MemberId, PeerId, Time};
 
 use super::{Act, Doubt, Refutation};
 use crate::election::Candidacy;
 use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
-use crate::{Configuration, Group, Liveness, LogSnapshot, Message, Notable, Standing};
+use crate::{Configuration, Group, Liveness, LogSnapshot, Message, Notable, Payload, Standing};
 
 /// Between rounds of asking. A voter that comes back is asked at once.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -136,12 +136,13 @@ impl Group {
         let is_alone = self.votes_alone();
         let lacks_committed = snapshot.committed > committed.index && !self.node.has_entry(snapshot.last_committed());
         let is_old = lacks_committed && (is_alone || snapshot.config.has_needed(self.me));
+        let lacked = is_old.then_some(snapshot.committed).or_else(|| self.lost_demotion(&snapshot));
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.fetching = None;
         // Once it has caught up, no poll could show that any more.
-        if is_old {
+        if let Some(lacked) = lacked {
             self.doubt_disk(Doubt::Contested);
-            self.refutations.push(Refutation::Log(peer, snapshot.committed));
+            self.refutations.push(Refutation::Log(peer, lacked));
         }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if !better {
@@ -160,6 +161,16 @@ impl Group {
             self.adopt(snapshot, epoch.max(self.epoch()), Some(self.me));
             self.weigh_answers(now, false);
         }
+    }
+
+    /// A change in that log which leaves this member the only voter, and which this disk lacks. It was on this disk before it was
+    /// sent, and anything may have been saved since.
+    fn lost_demotion(&self, snapshot: &LogSnapshot) -> Option<Index> {
+        let entries = (snapshot.checkpoint.index.0 + 1..).map(Index).zip(&snapshot.entries);
+        let later = snapshot.config.and_those_after(entries.filter(|&(index, _)| index > snapshot.committed));
+        let alone = later.iter().find(|it| it.has_only(self.me) && it.index > self.applied())?;
+        let is_lacked = snapshot.tip() > self.tip() && self.configs().iter().all(|it| !it.has_only(self.me));
+        is_lacked.then_some(alone.index)
     }
 
     /// The snapshot has all our committed entries, but its holder may not know that they are.
@@ -223,8 +234,11 @@ impl Group {
             return;
         };
         let mut snapshot = self.snapshot();
-        snapshot.entries.truncate((alone.index.0 - snapshot.checkpoint.index.0 - 1) as usize);
-        self.adopt(snapshot, self.epoch(), Some(self.me));
+        let dropped = snapshot.entries.split_off((alone.index.0 - snapshot.checkpoint.index.0 - 1) as usize);
+        // Earlier releases logged actions behind it. Those may have been saved, if the other's disk has gone back.
+        if !dropped.iter().any(|entry| matches!(&entry.payload, Payload::Data(data) if !data.is_empty())) {
+            self.adopt(snapshot, self.epoch(), Some(self.me));
+        }
     }
 }
 

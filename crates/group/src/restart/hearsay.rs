@@ -16,7 +16,7 @@ use crate::group::Phase;
 pub enum Refutation {
     /// Its own, on an entry no later than this one.
     Signature(Index),
-    /// That peer's, which is committed up to here.
+    /// That peer's, which needed this member up to here.
     Log(PeerId, Index),
     /// A later one of its own, and the peer that knows that one to have been confirmed, if any.
     Incarnation(Option<PeerId>),

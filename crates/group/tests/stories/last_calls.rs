@@ -63,3 +63,47 @@ fn a_voter_that_is_up_and_never_answers_does_not_keep_the_rebooted_waiting() {
     crew.run_for(Duration::from_millis(2500));
     assert!("ABCD".chars().all(|name| crew.role(name) != Role::Unconfirmed));
 }
+
+fn all_hear(crew: &mut Crew, heard: char) {
+    for home in crew.homes.values_mut() {
+        home.peers.heard = vec![heard];
+    }
+}
+
+#[test]
+fn one_whose_peer_is_heard_is_waited_for_though_its_line_holds_its_answers_up_for_long() {
+    for seconds in [3, 10, 50] {
+        let mut crew = Crew::of("ABCDE");
+        let backups = ['A', 'B'].map(|name| (name, crew.backup(name)));
+        crew.crash("CD");
+        crew.save("ABE", "saved");
+        crew.crash("ABE");
+        crew.hold(|letter| letter.from == 'E');
+        crew.restart("CDE");
+        backups.into_iter().for_each(|(name, backup)| crew.restore(name, backup));
+        // At the first round of asking nobody has been heard yet.
+        crew.run_for(Duration::from_secs(1));
+        all_hear(&mut crew, 'E');
+        crew.run_for(Duration::from_secs(seconds));
+        crew.release().into_iter().for_each(|letter| crew.deliver(letter));
+        crew.assert_agreed("ABCDE");
+    }
+}
+
+#[test]
+fn but_not_for_good_nor_once_it_says_that_it_has_no_replica() {
+    for (is_wiped, seconds) in [(false, 63), (true, 3)] {
+        let mut crew = Crew::of("ABCDE");
+        crew.crash("ABCDE");
+        crew.hold(move |letter| letter.from == 'E' && !is_wiped);
+        if is_wiped {
+            crew.restore('E', Default::default());
+        } else {
+            crew.reboot("E");
+        }
+        crew.reboot("ABCD");
+        all_hear(&mut crew, 'E');
+        crew.run_for(Duration::from_secs(seconds));
+        assert!("ABCD".chars().all(|name| crew.role(name) != Role::Unconfirmed));
+    }
+}

@@ -276,7 +276,8 @@ async fn the_newest_folder_is_not_taken_for_an_old_one_because_a_backup_was_trie
     world.kill(&[LAST]).await;
     put_back(&newest, &folder);
     world.start(LAST, &["run"]);
-    assert_eq!(assert_saves_nothing(world).await, Restored::Copied);
+    Scribe::start(world.client(LAST)).progress().await;
+    assert_eq!(world.client(LAST).status().await.unwrap().restored, None);
 }
 
 #[tokio::test]

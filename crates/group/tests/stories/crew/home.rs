@@ -79,6 +79,8 @@ impl Home {
 pub struct Peers {
     pub down: Vec<char>,
     pub doubtful: Vec<char>,
+    /// Their peers answer, whatever becomes of their group's messages.
+    pub heard: Vec<char>,
     pub queue: Duration,
     pub slowness: Duration,
 }
@@ -90,6 +92,10 @@ impl Liveness for Peers {
             it if self.doubtful.contains(&it) => Standing::Doubtful,
             _ => Standing::Up,
         }
+    }
+
+    fn is_heard(&self, peer: PeerId) -> bool {
+        self.heard.contains(&name(peer))
     }
 
     /// The alphabet is the order of succession.

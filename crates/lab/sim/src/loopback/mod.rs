@@ -153,6 +153,11 @@ impl Loopback {
         self.machines[peer].is_always_on = true;
     }
 
+    /// Until it stops.
+    pub fn limit(&mut self, peer: usize, limits: peer::Limits) {
+        self.machines[peer].process.as_mut().expect("it runs").set_limits(limits);
+    }
+
     /// Everybody has the next release from their next start on.
     pub fn update(&mut self) {
         self.machines.iter_mut().for_each(|machine| machine.folder.game = &next::Next);
@@ -252,6 +257,12 @@ impl Loopback {
     pub fn cut_the_power(&mut self, peers: &[usize]) {
         self.kill(peers);
         peers.iter().for_each(|&peer| self.machines[peer].folder.guard.mark = None);
+    }
+
+    /// Kills the peer, and puts its whole disk back. Nothing on its machine shows that.
+    pub fn roll_back(&mut self, peer: usize, snapshot: Folder) {
+        self.machines[peer].folder = snapshot;
+        self.cut_the_power(&[peer]);
     }
 
     pub fn run_for(&mut self, span: Duration) {

@@ -290,6 +290,28 @@ fn nor_after_a_word_that_no_cell_took() {
 }
 
 #[test]
+fn a_folder_that_was_moved_and_confirmed_gives_birth_alone_where_it_had_prepared_a_seat() {
+    let (mut sim, unborn) = wide_world(3);
+    sim.run_for(secs(30));
+    let (cell, parent) = (unborn[0], sim.coordinator(CellId(0)).unwrap());
+    let her = sim.all_but(&[parent])[0];
+    let contact = sim.contact(her);
+    sim.tamper(parent, |peer| peer.lie(contact, CellId(0), Lie::Prepare(cell)));
+    sim.run_for(secs(2));
+    assert!(!sim.shelf(her, cell).is_empty() && holders(&sim, cell).is_empty(), "she has only prepared a seat");
+
+    sim.crash_leaving(her, DiskFate::Kept, |_| peer::Guard { copied: true, ..Default::default() });
+    sim.restart(her);
+    sim.run_for(secs(30));
+    for friend in sim.all_but(&[her]) {
+        sim.leave(friend);
+    }
+    until_every_group_has(&mut sim, 1);
+    sim.audit_of(her, cell);
+    assert_eq!(sim.status(her).restored, None);
+}
+
+#[test]
 fn the_neighbours_of_an_island_are_born_once_somebody_stays_on_it_but_not_for_a_short_visit() {
     let (mut sim, unborn) = wide_world(12);
     let (player, world) = (PeerNo(1), *sim.population().world());

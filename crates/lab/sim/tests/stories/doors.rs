@@ -14,14 +14,14 @@ fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
-fn folder(key: usize, machine: usize, world: World, invite: Option<Invite>) -> Folder {
+pub fn folder(key: usize, machine: usize, world: World, invite: Option<Invite>) -> Folder {
     let (records, chunks, guard) = Default::default();
     let (identity, addr) = (Identity::from_secret([key as u8; 32]), ([203, 0, 113, machine as u8 + 1], 7470).into());
     Folder { game: &rules::Driftmoor, identity, world, addr, invite, records, chunks, guard }
 }
 
 /// A machine that has Ada's invite, and has not started.
-fn invited(world: &mut Loopback) -> usize {
+pub fn invited(world: &mut Loopback) -> usize {
     let wanted = |reply| if let Reply::Invite { invite, .. } = reply { invite.parse().ok() } else { None };
     let invite = world.ask(ADA, |tag| Request::Invite { tag, options: Default::default() }, wanted).unwrap();
     let number = world.everybody().len();
@@ -46,7 +46,7 @@ fn world(hosts: usize) -> Loopback {
     world
 }
 
-fn say(text: &str) -> Action {
+pub fn say(text: &str) -> Action {
     Action::Say { text: text.into() }
 }
 

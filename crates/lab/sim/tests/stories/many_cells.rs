@@ -80,6 +80,19 @@ fn so_it_does_with_fewer_cells_on_other_lines() {
 }
 
 #[test]
+fn a_lone_voter_that_has_rebooted_opens_all_its_cells_after_one_poll() {
+    let mut sim = explored(2, 600, 10.0);
+    let (ann, bo) = (PeerNo(0), PeerNo(1));
+    sim.leave(bo);
+    settle(&mut sim, &[ann], 20);
+    sim.crash(ann, DiskFate::UnsyncedLost);
+    sim.restart(ann);
+    sim.run_for(secs(7));
+    let hosted = sim.peer(ann).unwrap().status().hosted;
+    assert_eq!(hosted.iter().filter(|it| it.role == api::Role::Unconfirmed).count(), 0);
+}
+
+#[test]
 fn the_death_of_the_busiest_coordinator_does_not_stop_play() {
     let mut sim = explored(8, 1000, 1.0);
     let led = |peer: &PeerNo| {

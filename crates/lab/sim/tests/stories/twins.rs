@@ -130,7 +130,6 @@ fn assert_none_is_frozen(peers: &Loopback, seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "known issue 433: the first machine passes for an old copy")]
 fn nor_does_one_that_stood_in_for_the_first_as_one_of_two_voters() {
     for seed in 1..20 {
         let mut peers = world(seed);
@@ -157,6 +156,22 @@ fn nor_if_the_first_has_rebooted_and_meets_the_other_voter_only_after_another_re
         peers.start(&[FIRST, BO]);
         peers.run_for(secs(60));
         assert_none_is_frozen(&peers, seed);
+        assert_every_cell_answers(&mut peers);
+        assert_eq!(peers.status(FIRST).restored, None, "with seed {seed}");
+    }
+}
+
+#[test]
+fn after_a_reboot_its_owners_word_opens_it() {
+    for seed in 1..=8 {
+        let mut peers = world(seed);
+        stand_in(&mut peers);
+        peers.cut_the_power(&[FIRST]);
+        peers.start(&[FIRST]);
+        peers.run_for(secs(20));
+        let is_answer = |reply| matches!(reply, api::Reply::Vouched { .. }).then_some(());
+        peers.ask(FIRST, |tag| api::Request::Vouch { tag, accept_loss: false }, is_answer).unwrap();
+        peers.run_for(secs(40));
         assert_every_cell_answers(&mut peers);
         assert_eq!(peers.status(FIRST).restored, None, "with seed {seed}");
     }

@@ -1,0 +1,78 @@
+//! A disk goes back to when it voted alone, or to just before.
+
+use std::time::Duration;
+
+use driftmoor_group::{Change, Doubt, Refutation};
+
+use crate::crew::{Crew, contact, seat};
+
+#[test]
+fn an_old_disk_does_not_go_on_alone_by_its_own_lost_demotion_of_the_other() {
+    let mut crew = Crew::of("AB");
+    let backup = crew.backup('A');
+    crew.log('A', Change::Demote(seat('B')));
+    crew.until("A votes alone", |crew| crew.voters('A') == "A");
+    crew.crash("B");
+    crew.save("A", "saved alone");
+    crew.crash("A");
+    crew.reboot("B");
+    crew.restore('A', backup);
+    crew.run_for(Duration::from_secs(20));
+    assert_eq!(crew.group('A').doubt(), Some(Doubt::Contested));
+}
+
+#[test]
+fn a_power_cut_just_as_it_logs_that_demotion_casts_no_doubt_on_a_current_disk() {
+    for micros in (0..20_000).step_by(250) {
+        let mut crew = Crew::of("AB");
+        crew.save("A", "before");
+        assert!(crew.with_group('A', |group| group.change(Change::Demote(seat('B')))));
+        crew.run_for(Duration::from_micros(micros));
+        crew.crash("A");
+        crew.run_for(Duration::from_millis(100));
+        crew.reboot("A");
+        crew.save("AB", "after");
+    }
+}
+
+#[test]
+fn nothing_that_was_saved_is_dropped_with_a_demotion_that_the_others_old_disk_lacks() {
+    for micros in (0..40_000).step_by(500) {
+        let mut crew = Crew::of("AB");
+        crew.save("A", "before");
+        crew.rest();
+        let backup = crew.backup('B');
+        crew.log('A', Change::Demote(seat('B')));
+        crew.propose('A', "just behind it");
+        crew.run_for(Duration::from_micros(micros));
+        let has_it = |name| crew.group(name).entries().any(|it| format!("{it:?}").contains("just behind it"));
+        // A watcher needs no more than both voters' receipts.
+        let is_saved = "AB".chars().all(|name| has_it(name) && crew.homes[&name].writing.is_empty());
+        crew.crash("AB");
+        crew.restore('B', backup);
+        crew.reboot("A");
+        crew.save("AB", "after");
+        assert!(!is_saved || crew.is_saved("just behind it"), "after {micros} us");
+    }
+}
+
+#[test]
+fn whoever_tells_a_lone_voter_of_a_later_incarnation_that_was_confirmed_has_objected() {
+    let mut crew = Crew::of("A");
+    let admit = crew.invite('B', seat('B'));
+    crew.change('A', admit);
+    crew.rest();
+    let backup = crew.backup('A');
+    for text in ["after one reboot", "after two"] {
+        crew.crash("A");
+        crew.reboot("A");
+        crew.save("A", text);
+        crew.rest();
+    }
+    crew.crash("A");
+    crew.home('A').polls_by_hand = true;
+    crew.restore('A', backup);
+    crew.until("it is contested", |crew| crew.group('A').doubt() == Some(Doubt::Contested));
+    let objection = Refutation::Incarnation(Some(contact('B').id));
+    assert_eq!(crew.with_group('A', |group| group.take_refutations()), [objection]);
+}
