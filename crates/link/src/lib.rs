@@ -101,8 +101,6 @@ pub struct Links {
     expected: Expected,
     go_betweens: go_betweens::GoBetweens,
     carrier: carrier::Carrier,
-    /// It runs at a door, under a borrowed key.
-    is_visitor: bool,
     outputs: VecDeque<Output>,
     filter: Option<Filter>,
 }
@@ -112,7 +110,7 @@ impl Links {
     pub fn new(identity: &Identity, world: &World, rules: RulesId, mut rng: Rng, now: Time) -> Self {
         let uplink = Uplink::new(now);
         Self {
-            me: identity.id(),
+            me: identity.machine(),
             boot: Boot(rng.u64(..)),
             transport: Transport::new(identity, world, rules, rng.u64(..), uplink.pace(now)),
             rng,
@@ -128,7 +126,6 @@ impl Links {
             expected: Expected::default(),
             go_betweens: Default::default(),
             carrier: carrier::Carrier::new(),
-            is_visitor: identity.lender().is_some(),
             outputs: VecDeque::new(),
             filter: None,
         }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use wire::{Contact, PeerId, Reach, Time};
+use wire::{Contact, PeerId, Reach, Time, Visitor};
 
 use crate::forwarders::ForwarderSearch;
 use crate::frame::Card;
@@ -31,8 +31,8 @@ pub struct Link {
     pub is_caller: bool,
     /// The layers above say that it belongs to the world.
     pub is_admitted: bool,
-    /// The session on which it was last heard was opened by a door, with this key.
-    pub lent_key: Option<Box<PeerId>>,
+    /// Known once a visitor's peer has been heard.
+    pub visitor: Option<Box<Visitor>>,
     /// It is reached through a hole that was punched in our symmetric router.
     pub is_punched: bool,
     pub card: Option<Card>,
@@ -88,7 +88,7 @@ impl Link {
             holds: 0,
             is_caller: false,
             is_admitted: false,
-            lent_key: None,
+            visitor: None,
             is_punched: false,
             card: None,
             card_at: now,

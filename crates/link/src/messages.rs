@@ -137,10 +137,10 @@ impl Links {
     pub fn inject(&mut self, now: Time, from: Contact, packet: Packet) {
         let is_first = self.table.get(from.id).is_none_or(|link| link.is_lost());
         let (path, packets) = (Path::Direct(from.addr), vec![packet]);
-        self.arrive(now, Arrival { from, path, is_first, is_validated: true, echo: None, lent_key: None, packets });
+        self.arrive(now, Arrival { from, path, is_first, is_validated: true, echo: None, visitor: None, packets });
     }
 
-    fn arrive(&mut self, now: Time, Arrival { from, path, is_first, is_validated, echo, lent_key, packets }: Arrival) {
+    fn arrive(&mut self, now: Time, Arrival { from, path, is_first, is_validated, echo, visitor, packets }: Arrival) {
         // One session that outlives a full router must not hide that no other can open.
         // Nor must a dial that has opened only at our end, since its last flight will come too late.
         let round_trip =
@@ -156,16 +156,12 @@ impl Links {
         let Some(slot) = self.link_within(MAX_CALLERS, now, &from) else { return };
         let link = &mut self.table[slot];
         link.is_caller |= is_stranger;
-        let is_other_key = link.lent_key.as_deref() != lent_key.as_ref();
-        if is_other_key {
-            link.lent_key = lent_key.map(Box::new);
+        if link.visitor.is_none() {
+            link.visitor = visitor.map(Box::new);
         }
         if let Some(leaver) = link.twins.leaver(now).filter(|&leaver| leaver != from.addr) {
             link.twins.ungreeted = is_first.then(|| Box::new(path)).or(link.twins.ungreeted.take());
             return self.transport.prefer(from.id, leaver);
-        }
-        if is_other_key || lent_key.is_some() {
-            self.transport.answer_under(from.id, lent_key);
         }
         link.twins.hear(now, from.addr);
         let is_first = link.twins.ungreeted.take_if(|it| **it == path).is_some() || is_first;

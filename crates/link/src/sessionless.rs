@@ -21,7 +21,7 @@ impl Links {
     /// been spoken to like that, it is only where we `may_begin`.
     pub fn prefers_briefly(&self, now: Time, to: &Contact, len: usize, may_begin: bool) -> bool {
         // An exchange takes the lasting keys of both, and its opener's UDP.
-        let may_begin = may_begin && self.has_own_line() && self.lent_key(to.id).is_none();
+        let may_begin = may_begin && self.has_own_line() && !to.id.is_visitor();
         let is_stranger = self.table.get(to.id).is_none_or(|link| !link.is_partner() && !link.is_lost());
         let may_begin = may_begin && to.id != self.me && !self.liveness.condition.is_leaving();
         is_stranger && self.transport.prefers_an_exchange(now, to, len, may_begin)

@@ -1,8 +1,9 @@
 //! What differs for a visitor's peer, which a door runs under a borrowed key, and for those who talk to one.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use wire::{Lane, Loan, PeerId, Time};
+use wire::{Contact, Lane, Loan, PeerId, PlayerId, Time, Visitor};
 
 use crate::frame::Frame;
 use crate::link::Link;
@@ -18,7 +19,7 @@ impl Vitals {
 impl Link {
     /// It is at hand, and on a line of its own. What a door carries can neither forward, nor call a stranger, nor say where we are.
     pub fn can_help(&self, now: Time) -> bool {
-        self.is_at_hand(now) && self.lent_key.is_none() && !wire::is_carried(self.contact.addr)
+        self.is_at_hand(now) && !self.id().is_visitor() && !wire::is_carried(self.contact.addr)
     }
 }
 
@@ -28,9 +29,16 @@ impl Links {
         self.transport.loans.date = date;
     }
 
-    /// The key under which a door speaks for this peer, if it is a visitor.
-    pub fn lent_key(&self, peer: PeerId) -> Option<PeerId> {
-        self.table.get(peer)?.lent_key.as_deref().copied()
+    /// Who is behind this visitor's peer, if that has been heard.
+    pub fn visitor(&self, peer: PeerId) -> Option<Visitor> {
+        self.table.get(peer)?.visitor.as_deref().copied()
+    }
+
+    /// The peer that a door runs for this player at this address.
+    pub fn visitor_at(&self, player: PlayerId, addr: SocketAddr) -> Option<Contact> {
+        let is_it =
+            |link: &&Link| link.contact.addr == addr && link.visitor.as_ref().is_some_and(|it| it.player == player);
+        self.table.iter().map(|(_, link)| link).find(is_it).map(|link| link.contact)
     }
 
     pub fn last_heard_but(&self, peer: PeerId) -> Option<Time> {
@@ -47,6 +55,6 @@ impl Links {
 
     /// False if a door's line carries this peer. There is then nothing for it to measure, or to offer.
     pub(crate) fn has_own_line(&self) -> bool {
-        !self.is_visitor && self.transport.doors.own.is_none()
+        !self.me.is_visitor() && self.transport.doors.own.is_none()
     }
 }

@@ -111,7 +111,7 @@ impl Doors {
     }
 
     fn tell(&mut self, net: &mut Net, to: &Contact) {
-        if self.told.len() < MAX_TOLD && net.links.lent_key(to.id).is_none() && self.told.insert(to.id) {
+        if self.told.len() < MAX_TOLD && !to.id.is_visitor() && self.told.insert(to.id) {
             let mut doors = Vec::from_iter(self.all(net));
             net.rng.shuffle(doors.get_mut(1 + TOLD..).unwrap_or_default());
             doors.truncate(1 + 2 * TOLD);

@@ -1,4 +1,4 @@
-//! Who is who: a peer, and the player at it, are one Ed25519 key.
+//! Who is who: an installed peer, and the player at it, are one Ed25519 key.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -151,6 +151,11 @@ impl Identity {
 
     pub fn id(&self) -> PeerId {
         self.lender().map_or_else(|| self.own_key(), |lender| lender.player)
+    }
+
+    /// Its peer's id on the network. That is the player's key, unless this one is borrowed.
+    pub fn machine(&self) -> PeerId {
+        self.id().machine(self.lender().map(|_| self.own_key()))
     }
 
     fn own_key(&self) -> PeerId {

@@ -47,7 +47,7 @@ pub use host_name::{BadHostName, HostName, NamedPeer};
 pub use ids::{ActionId, CellId, Epoch, Index, MemberId, Tick, Version};
 pub use keys::{Identity, PairKey, PeerId, PlayerId, Shortcut, Signature, SignatureWork, meter_signatures};
 pub use lineage::{Branch, Chain, Grant, Lineage, Link, MAX_DEPTH, Screening};
-pub use loan::{LENT_LOGIN, Lender, Loan, Question};
+pub use loan::{LENT_LOGIN, Lender, Loan, Question, Visitor};
 pub use order::{Charter, Order, OrderTerms, Rank, Recovery, Staff};
 pub use packed::{PackedMap, Spread};
 pub use packet::{Lane, Packet};

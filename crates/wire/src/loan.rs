@@ -3,6 +3,9 @@
 //! A visitor's browser keeps the lasting key, and a door runs the visitor's peer. The door draws a key for that one run,
 //! and the browser signs a [`Loan`] for it. The *lent key* opens sessions until the loan lapses, and signs actions under the one
 //! login that names it. For all else the door must ask the browser a [`Question`], so it can do none of that once the page has gone.
+//!
+//! A key is not a machine. The visitor's peer has an [id of its own](Visitor::machine) on the network, so it is never taken for an
+//! installed peer with the same key, and the two can talk.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -17,6 +20,36 @@ pub const LENT_LOGIN: &str = "driftmoor lent login";
 const ASKABLE: [&str; 3] = [LENT_LOGIN, "driftmoor mail", "driftmoor moderation"];
 /// More than the letters of a full mailbox.
 const MAX_ANSWERS: usize = 4096;
+/// Ends the id of every visitor's peer.
+const VISITORS_MARK: &[u8; 8] = b"\0visitor";
+
+/// Who is behind a peer that a door runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Visitor {
+    pub player: PlayerId,
+    pub lent_key: PeerId,
+}
+
+impl Visitor {
+    /// The id of that peer. Nobody has a secret key for it, so only a loan can prove it.
+    pub fn machine(self) -> PeerId {
+        let Hash(mut id) = Hash::of([self.player.0, self.lent_key.0].as_flattened());
+        id[32 - VISITORS_MARK.len()..].copy_from_slice(VISITORS_MARK);
+        PeerId(id)
+    }
+}
+
+impl PeerId {
+    /// Whether it names a peer that a door runs, which hosts nothing.
+    pub fn is_visitor(self) -> bool {
+        self.0.ends_with(VISITORS_MARK)
+    }
+
+    /// The id of the peer that runs for this player, under that lent key if any.
+    pub fn machine(self, lent_key: Option<PeerId>) -> PeerId {
+        lent_key.map_or(self, |lent_key| Visitor { player: self, lent_key }.machine())
+    }
+}
 
 /// A player's word that another key may open sessions in its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

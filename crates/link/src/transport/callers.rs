@@ -210,7 +210,7 @@ impl Transport {
         else {
             return;
         };
-        if self.loans.key_of(id).is_none() && self.has_room_for(self.payer(path)) {
+        if self.loans.visitor_of(id).is_none() && self.has_room_for(self.payer(path)) {
             self.session(id).payer = self.payer(path);
         }
     }

@@ -90,6 +90,7 @@ pub trait Connection: Send + Sync {
 }
 
 pub enum Event {
+    /// With the other side's key. For a visitor's peer, that is the player's.
     Opened(PeerId),
     Readable(Class),
     /// A full window has room again.

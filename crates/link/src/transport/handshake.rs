@@ -233,8 +233,8 @@ pub fn releases_differ(error: &ConnectionError) -> bool {
     }
 }
 
-fn key_in(certificate: &CertificateDer) -> Result<PeerId, CertificateError> {
-    Ok(read(certificate)?.0)
+fn machine_in(certificate: &CertificateDer) -> Result<PeerId, CertificateError> {
+    read(certificate).map(|(key, loan)| key.machine(loan.map(|it| it.key)))
 }
 
 fn read(certificate: &CertificateDer) -> Result<(PeerId, Option<Loan>), CertificateError> {
@@ -305,7 +305,7 @@ impl ServerCertVerifier for Credentials {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let same = dialled.to_str() == name_of(key_in(key)?);
+        let same = dialled.to_str() == name_of(machine_in(key)?);
         same.then(ServerCertVerified::assertion).ok_or(CertificateError::NotValidForName.into())
     }
 }
@@ -323,6 +323,6 @@ impl ClientCertVerifier for Credentials {
         _: &[CertificateDer],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        Ok(key_in(key).map(|_| ClientCertVerified::assertion())?)
+        Ok(machine_in(key).map(|_| ClientCertVerified::assertion())?)
     }
 }

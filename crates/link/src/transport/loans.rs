@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wire::{Hash, Loan, Malformed, Map, PeerId, Time, World};
+use wire::{Hash, Loan, Malformed, Map, PeerId, PlayerId, Time, Visitor, World};
 
 use super::Transport;
 use super::datagram::SessionId;
@@ -11,7 +11,7 @@ pub struct Loans {
     /// Since 1970.
     pub date: Duration,
     world: Hash,
-    by_session: Map<SessionId, Loan>,
+    by_session: Map<SessionId, (PlayerId, Loan)>,
 }
 
 impl Loans {
@@ -19,8 +19,8 @@ impl Loans {
         Self { date: Duration::ZERO, world: world.id(), by_session: Map::default() }
     }
 
-    pub fn key_of(&self, id: SessionId) -> Option<PeerId> {
-        self.by_session.get(&id).map(|loan| loan.key)
+    pub fn visitor_of(&self, id: SessionId) -> Option<Visitor> {
+        self.by_session.get(&id).map(|&(player, loan)| Visitor { player, lent_key: loan.key })
     }
 
     fn has_lapsed(&self, loan: &Loan) -> bool {
@@ -29,29 +29,22 @@ impl Loans {
 }
 
 impl Transport {
-    /// A session has just opened.
-    pub(super) fn take_loan(&mut self, now: Time, id: SessionId) -> Result<(), Malformed> {
+    /// A session has just opened, in this player's name.
+    pub(super) fn take_loan(&mut self, now: Time, id: SessionId, player: PlayerId) -> Result<(), Malformed> {
         let Some(loan) = self.session(id).quic.loan() else { return Ok(()) };
         if self.loans.has_lapsed(&loan) || !self.charge_to_door(now, id) {
             return Err(Malformed);
         }
-        self.loans.by_session.insert(id, loan);
+        self.loans.by_session.insert(id, (player, loan));
         Ok(())
-    }
-
-    /// Of two doors that speak for a visitor, the one that spoke last is answered. The one that called last may be gone.
-    pub fn answer_under(&mut self, peer: PeerId, lent_key: Option<PeerId>) {
-        if let Some(sessions) = self.peers.get_mut(&peer) {
-            sessions.sort_by_key(|&id| self.loans.key_of(id) == lent_key);
-        }
     }
 
     pub fn renew_loan(&mut self, peer: PeerId, loan: Loan) {
         for id in self.peers.get(&peer).into_iter().flatten() {
-            if let Some(held) = self.loans.by_session.get_mut(id)
+            if let Some((player, held)) = self.loans.by_session.get_mut(id)
                 && held.key == loan.key
                 && held.until < loan.until
-                && loan.is_from(peer, self.loans.world)
+                && loan.is_from(*player, self.loans.world)
             {
                 *held = loan;
             }
@@ -59,7 +52,8 @@ impl Transport {
     }
 
     pub(super) fn end_lapsed_loans(&mut self) {
-        let is_over = |(id, loan): &(&SessionId, &Loan)| self.loans.has_lapsed(loan) || !self.sessions.contains_key(id);
+        let is_over =
+            |(id, (_, loan)): &(&SessionId, &(_, Loan))| self.loans.has_lapsed(loan) || !self.sessions.contains_key(id);
         for id in Vec::from_iter(self.loans.by_session.iter().filter(is_over).map(|(id, _)| *id)) {
             self.loans.by_session.remove(&id);
             self.forget(id);

@@ -119,8 +119,7 @@ pub struct Arrival {
     /// It has [shown](validation) that the peer is now at this address.
     pub is_validated: bool,
     pub echo: Option<Echo>,
-    /// The key that opened its session, if that was a door's.
-    pub lent_key: Option<PeerId>,
+    pub visitor: Option<wire::Visitor>,
     pub packets: Vec<Packet>,
 }
 
@@ -212,7 +211,7 @@ impl Transport {
             own_addr: None,
             doors: Default::default(),
             loans: loans::Loans::new(world),
-            me: identity.id(),
+            me: identity.machine(),
             credentials,
             tokens: Tokens::new(identity, world, entropy),
             admission: world.admission,
@@ -468,7 +467,7 @@ impl Transport {
                 is_first: !was_open,
                 is_validated,
                 echo,
-                lent_key: self.loans.key_of(id),
+                visitor: self.loans.visitor_of(id),
                 packets,
             }),
             others,
@@ -496,11 +495,10 @@ impl Transport {
             self.try_path(now, id, source.path, true);
         }
         loop {
-            let (me, key_rule, stand_ins, session) = (self.me, self.key_rule, self.stand_ins, self.session(id));
+            let (stand_ins, session) = (self.stand_ins, self.session(id));
             match session.quic.poll() {
                 None => return Ok(is_heard),
-                Some(Event::Opened(peer)) if peer == me || !key_rule.admits(peer) => return Err(Malformed),
-                Some(Event::Opened(peer)) => self.opened(now, id, peer, source)?,
+                Some(Event::Opened(key)) => self.opened(now, id, key, source)?,
                 Some(Event::Readable(class)) => session.read(class, stand_ins, packets)?,
                 Some(Event::Writable(class)) => session.unblock(class),
                 Some(Event::Failed(why)) => {
@@ -515,7 +513,11 @@ impl Transport {
         }
     }
 
-    fn opened(&mut self, now: Time, id: SessionId, peer: PeerId, source: Source) -> Result<(), Malformed> {
+    fn opened(&mut self, now: Time, id: SessionId, key: PeerId, source: Source) -> Result<(), Malformed> {
+        let peer = key.machine(self.sessions[&id].quic.loan().map(|loan| loan.key));
+        if peer == self.me || !self.key_rule.admits(key) {
+            return Err(Malformed);
+        }
         self.note_same_release(peer);
         let session = &self.sessions[&id];
         let path = session.first_path(source.path);
@@ -533,7 +535,7 @@ impl Transport {
             session.payer = payer;
         }
         self.transfer_charge(id);
-        self.take_loan(now, id)?;
+        self.take_loan(now, id, key)?;
         self.usage.handshakes += 1;
         self.introduced.remove(&peer);
         self.trace.note(|| Traced::Opened(peer));

@@ -39,7 +39,7 @@ pub(crate) struct Applicant {
 impl Applicant {
     pub fn new(net: &Net, invite: &Invite, name: &str) -> Option<Self> {
         let (maker, code, name) = (invite.maker()?, invite.code, name.chars().take(MAX_LABEL).collect());
-        let (proof, permit) = (code.prove(net.me.id), invite.permit.clone());
+        let (proof, permit) = (code.prove(net.player()), invite.permit.clone());
         let came_by = net.lineages.own.as_ref().and_then(Lineage::branch);
         let application = Application {
             maker,
@@ -98,7 +98,7 @@ impl Applicant {
         let Application { permit, pardoned, came_by, .. } = &self.application;
         let barring = |entrant| net.lineages.expulsions.unpardoned(entrant).map(|it| it.by);
         let me = Entrant {
-            key: net.me.id,
+            key: net.player(),
             came_by: came_by.as_slice(),
             filter: 0,
             last_expulsion: None,
@@ -115,7 +115,7 @@ impl Applicant {
 
     /// Puts the halves together.
     pub fn sign(&self, net: &Net, maker: &Chain, stub: &Stub) -> Option<Lineage> {
-        stub.admit(&net.world, &maker.verify(&net.world)?, self.code, net.me.id)
+        stub.admit(&net.world, &maker.verify(&net.world)?, self.code, net.player())
     }
 
     /// A lineage from a long invite, once it is plain that the cell does not answer.

@@ -139,7 +139,7 @@ impl BanSync {
             BanTalk::LeftBehind(_) | BanTalk::Noted => {}
             BanTalk::IsApproved(key) => {
                 if let Some(page) = bans.approval_of(key).filter(|page| bans.passes_on(page)).cloned() {
-                    (key == from.id).then(|| show_moderators(net, &from));
+                    (key == net.player_at(from.id)).then(|| show_moderators(net, &from));
                     net.send(&from, Message::Bans(BanTalk::Pages { pages: vec![page], is_news: false }));
                 }
             }

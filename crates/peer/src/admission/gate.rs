@@ -107,8 +107,7 @@ pub(crate) fn has_standing(net: &Net, host: &Host, from: PeerId, message: &Messa
 pub(crate) fn is_trusted(net: &mut Net, contact: Contact) -> bool {
     let is_admitted = net.lineages.is_admitted(contact.id);
     // A visitor hosts nothing, and is gone with its page.
-    if net.links.lent_key(contact.id).is_some() {
-        net.overlay.remove(contact.id);
+    if contact.id.is_visitor() {
         return false;
     }
     net.links.set_admitted(contact.id, is_admitted);

@@ -98,7 +98,7 @@ impl Gossip {
     pub fn learn(&mut self, env: &mut Env, from: Contact, expulsions: &[Expulsion], is_news: bool) -> bool {
         let Env { net, disk, .. } = env;
         let admitted: Vec<_> =
-            net.lineages.known().map(|it| it.peer()).filter(|&it| !net.lineages.is_expelled(it)).collect();
+            net.lineages.by_peer().map(|(peer, _)| peer).filter(|&it| !net.lineages.is_expelled(it)).collect();
         let before = net.lineages.expulsions.ids();
         let taken = if from.id == net.me.id { expulsions } else { &one_message(expulsions.iter().cloned()) };
         let news = net.lineages.expulsions.merge(&net.world, taken);

@@ -236,9 +236,9 @@ impl State {
         key: RequestKey,
         first_time: impl FnOnce(&mut Self, &mut Setting, PlayerId) -> Option<Outcome>,
     ) {
-        let player = self.tokens.get(&token).and_then(|&player| self.contact(player));
+        let player = self.tokens.get(&token).and_then(|&it| Some((it, self.contact(it)?)));
         let (mut outcome, mut evident) = (None, false);
-        if let Some(Contact { id: player, .. }) = player {
+        if let Some((player, _)) = player {
             outcome = match self.sessions[&player].1.recall(key) {
                 Recall::Known(outcome) => Some(outcome),
                 Recall::New => {

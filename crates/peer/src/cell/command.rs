@@ -258,7 +258,8 @@ pub(crate) enum Fact {
     /// `outcome` is `None` if the action was not considered, and `evident` if an event tells of it.
     Acted {
         token: FencingToken,
-        player: Option<Contact>,
+        /// With its peer.
+        player: Option<(PlayerId, Contact)>,
         key: RequestKey,
         outcome: Option<Outcome>,
         evident: bool,
@@ -271,7 +272,7 @@ pub(crate) enum Fact {
     },
     /// Its signature was not the player's.
     LoginIgnored {
-        player: PlayerId,
+        peer: wire::PeerId,
         asked: u32,
     },
     Reserved {

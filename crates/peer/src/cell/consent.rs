@@ -89,8 +89,8 @@ impl State {
                 consent.is_given(world, signer, signature)
             })
         };
-        let of_session = |consent: Consent, player: wire::Contact, asked, signature| {
-            let ignored = || Box::new(Fact::LoginIgnored { player: player.id, asked });
+        let of_session = |consent: Consent, player: wire::Contact, login: Login, asked, signature| {
+            let ignored = || Box::new(Fact::LoginIgnored { peer: login.machine(player.id), asked });
             consent.is_given(world, player.id, signature).then_some(()).ok_or_else(ignored)
         };
         match command {
@@ -115,10 +115,10 @@ impl State {
                 signed(*token, *key, None, *action, signature)
             }
             Command::Login { player, login, asked, signature } => {
-                of_session(Consent::Login(*login), *player, *asked, signature)
+                of_session(Consent::Login(*login), *player, *login, *asked, signature)
             }
             Command::Register { player, login, start, signature } => {
-                of_session(Consent::Start(*login, start), *player, 0, signature)
+                of_session(Consent::Start(*login, start), *player, *login, 0, signature)
             }
             _ => Ok(()),
         }

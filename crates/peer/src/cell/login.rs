@@ -35,6 +35,11 @@ impl Login {
         self.fences(other) || other.number.saturating_sub(self.number) > MAX_LOGIN_STEP
     }
 
+    /// The id of the peer that runs under it.
+    pub fn machine(self, player: PlayerId) -> PeerId {
+        player.machine(self.lent)
+    }
+
     /// The key that signs the player's actions under this login.
     pub fn signer(self, player: PlayerId) -> PeerId {
         self.lent.unwrap_or(player)

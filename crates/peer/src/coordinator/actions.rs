@@ -9,13 +9,14 @@ use super::throttle::{Applicant, INSISTENT};
 use super::{Coordinator, Desk, FULL_QUEUE};
 use crate::Rare;
 use crate::cell::{
-    Command, Complaint, Consent, FencingToken, Ordinal, RECORDED_ACTIONS, Recall, RequestKey, Sequence, Timing,
+    Command, Complaint, Consent, FencingToken, Login, Ordinal, RECORDED_ACTIONS, Recall, RequestKey, Sequence, Timing,
 };
-use crate::message::Answer;
+use crate::message::{Answer, PlayerAt};
 
 /// One copy of an action.
 pub(super) struct Asking {
-    pub player: Contact,
+    pub player: PlayerId,
+    pub peer: Contact,
     pub login: u32,
     pub key: RequestKey,
     pub sequence: Sequence,
@@ -49,7 +50,7 @@ impl Coordinator {
     }
 
     pub(super) fn on_act(&mut self, desk: &mut Desk, asking: Asking) {
-        let player = asking.player.id;
+        let player = asking.player;
         self.consider(desk, asking);
         self.release_early(desk, player);
     }
@@ -67,21 +68,21 @@ impl Coordinator {
     }
 
     fn consider(&mut self, desk: &mut Desk, asking: Asking) {
-        let Asking { player, login, key, sequence, signature, waited, .. } = asking;
-        let timing = sequence.timing(self.last_in_line(desk, player.id));
+        let Asking { player, peer, login, key, sequence, signature, waited, .. } = asking;
+        let timing = sequence.timing(self.last_in_line(desk, player));
         let (net, cell) = (&mut desk.env.net, self.cell);
-        let Some((token, session)) = desk.state.session(player.id).filter(|(_, session)| session.login.number == login)
-        else {
-            return match desk.state.session(player.id) {
-                Some((_, session)) => net.answer(&player, cell, Answer::Fenced(session.login)),
-                None => self.redirect(desk, player),
+        let is_its_own = |it: Login| it.number == login && it.machine(player) == peer.id;
+        let Some((token, session)) = desk.state.session(player).filter(|(_, session)| is_its_own(session.login)) else {
+            return match desk.state.session(player) {
+                Some((_, session)) => net.answer(&peer, cell, Answer::Fenced(session.login)),
+                None => self.redirect(desk, peer),
             };
         };
-        self.audience.hear(net, player);
+        self.audience.hear(net, peer);
         match session.recall(key) {
-            Recall::Known(_) if net.is_backed_up() && self.answers.may_pass_over(player.id, key, waited) => return,
+            Recall::Known(_) if net.is_backed_up() && self.answers.may_pass_over(peer.id, key, waited) => return,
             // The words on it may be lost. Another entry repeats the recorded outcome, and changes nothing.
-            Recall::Known(_) if self.answers.withdraw(player.id, key) => {
+            Recall::Known(_) if self.answers.withdraw(peer.id, key) => {
                 return self.refuse_in_the_log(net.now, token, asking, Refusal::Overtaken);
             }
             Recall::Known(_) if self.undecided.get(&token).is_some_and(|it| it.iter().any(|&(of, _)| of == key)) => {
@@ -95,7 +96,7 @@ impl Coordinator {
             }
             Recall::Known(outcome) => {
                 net.rare(cell, Rare::RetryAnsweredFromRecord);
-                return net.answer(&player, cell, Answer::Outcome(key, outcome));
+                return net.answer(&peer, cell, Answer::Outcome(key, outcome));
             }
             Recall::New => {}
         }
@@ -109,8 +110,8 @@ impl Coordinator {
             return;
         }
         let has_room = undecided.len() < RECORDED_ACTIONS && self.queue.len() < FULL_QUEUE;
-        if !self.throttle.counts(net.now, player.id) || !has_room {
-            return net.answer(&player, cell, Answer::Overloaded(key));
+        if !self.throttle.counts(net.now, player) || !has_room {
+            return net.answer(&peer, cell, Answer::Overloaded(key));
         }
         let action = match &asking.action {
             None => return self.refuse_in_the_log(net.now, token, asking, Refusal::LeftTheCell),
@@ -122,8 +123,15 @@ impl Coordinator {
             }
             Some(action) => action.clone(),
         };
-        if let Some(Ok(to)) = desk.state.game.destination(player.id, &action) {
-            return self.begin_crossing(desk, player, token, (key, sequence), (action, signature), (to, waited));
+        if let Some(Ok(to)) = desk.state.game.destination(player, &action) {
+            return self.begin_crossing(
+                desk,
+                PlayerAt::new(player, peer),
+                token,
+                (key, sequence),
+                (action, signature),
+                (to, waited),
+            );
         }
         let members = desk.group.config().members.len() - 1;
         let copies = self.cascade.copies(desk.group);
@@ -135,20 +143,20 @@ impl Coordinator {
             if asking.is_repeat {
                 return self.refuse_in_the_log(net.now, token, asking, Refusal::Overloaded);
             }
-            return net.answer(&player, cell, Answer::Overloaded(key));
+            return net.answer(&peer, cell, Answer::Overloaded(key));
         }
-        if self.audience.len() > 1 && !self.pacing.has_its_turn(net, player.id, action.len(), members) {
+        if self.audience.len() > 1 && !self.pacing.has_its_turn(net, player, action.len(), members) {
             if asking.is_repeat && waited >= INSISTENT {
                 return self.refuse_in_the_log(net.now, token, asking, Refusal::Overloaded);
             }
-            return net.answer(&player, cell, Answer::NotYet(key));
+            return net.answer(&peer, cell, Answer::NotYet(key));
         }
-        if self.panics.must_wait(net.now, player.id) {
-            return net.answer(&player, cell, Answer::NotYet(key));
+        if self.panics.must_wait(net.now, player) {
+            return net.answer(&peer, cell, Answer::NotYet(key));
         }
         self.undecided.entry(token).or_default().push((key, sequence.ordinal));
-        let is_spared = desk.state.can_spare_signature(player.id, key, sequence, &action)
-            && !self.panics.needs_signature(net.now, player.id);
+        let is_spared = desk.state.can_spare_signature(player, key, sequence, &action)
+            && !self.panics.needs_signature(net.now, player);
         let signature = Some(signature).filter(|_| !is_spared);
         self.submit(net.now, Command::Act { token, key, sequence, action, signature });
     }

@@ -1,7 +1,7 @@
 //! Passing on what a committed entry came to: events to the watchers, and answers to those who asked.
 
 use protocol::Outcome;
-use wire::{Index, PlayerId, Version};
+use wire::{Contact, Index, PlayerId, Version};
 
 use super::outbox::OutboxItem;
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
@@ -10,7 +10,7 @@ use crate::backup::Snapshot;
 use crate::cell::{Applied, Export, Fact, RequestKey, TransferNotice};
 use crate::env::Env;
 use crate::feed::{EventBatch, Place};
-use crate::message::{Answer, FeedTalk, Message, WordTalk};
+use crate::message::{Answer, FeedTalk, Message, PlayerAt, WordTalk};
 use crate::sizes::CROWD;
 
 impl Coordinator {
@@ -64,6 +64,7 @@ impl Coordinator {
                     self.under_way.remove(&Repeatable::SessionRequest(asker.id, asked));
                 }
                 Question::SessionRequest { login, asked, config, needs_view, .. } => {
+                    let asker = PlayerAt::new(desk.env.net.player_at(asker.id), asker);
                     self.send_session_reply(desk, asker, (login, asked), config, needs_view)
                 }
                 Question::Cut(tag, cut) => self.show_image(desk, asker, tag, cut),
@@ -95,15 +96,19 @@ impl Coordinator {
         }
     }
 
+    fn answer_logged(&self, desk: &mut Desk, logged: Contact, answer: Answer) {
+        desk.env.net.answer(&desk.env.net.sender_of(logged), self.cell, answer);
+    }
+
     fn on_fact(&mut self, desk: &mut Desk, fact: Fact) {
         let now = desk.env.net.now;
         match fact {
-            Fact::Posted(from, serial, breach) => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),
-            Fact::Unstamped(from, serial, stamp) => {
-                desk.env.net.answer(&from, self.cell, Answer::Unstamped(serial, stamp))
+            Fact::Posted(from, serial, breach) => self.answer_logged(desk, from, Answer::Posted(serial, breach)),
+            Fact::Unstamped(from, serial, stamp) => self.answer_logged(desk, from, Answer::Unstamped(serial, stamp)),
+            Fact::Moderated(from, serial, result) => {
+                self.answer_submission(desk, desk.env.net.sender_of(from), serial, result)
             }
-            Fact::Moderated(from, serial, result) => self.answer_submission(desk, from, serial, result),
-            Fact::Listed(player, is_listed) => desk.env.net.answer(&player, self.cell, Answer::Listed(is_listed)),
+            Fact::Listed(player, is_listed) => self.answer_logged(desk, player, Answer::Listed(is_listed)),
             Fact::Acted { token, player, key, outcome, evident } => {
                 if let Some(undecided) = self.undecided.get_mut(&token) {
                     undecided.retain(|&(other, _)| other != key);
@@ -111,29 +116,28 @@ impl Coordinator {
                         self.undecided.remove(&token);
                     }
                 }
-                let Some((player, outcome)) = player.zip(outcome) else { return };
-                let departed = matches!(outcome, Outcome::Saved { .. }) && desk.state.session(player.id).is_none();
+                let Some(((player, peer), outcome)) = player.zip(outcome) else { return };
+                let departed = matches!(outcome, Outcome::Saved { .. }) && desk.state.session(player).is_none();
                 if !departed {
-                    self.audience.hear(&mut desk.env.net, player);
+                    self.audience.hear(&mut desk.env.net, peer);
                 }
                 if !evident {
-                    self.answers.send(&mut desk.env.net, self.cell, player, Answer::Outcome(key, outcome));
+                    self.answers.send(&mut desk.env.net, self.cell, peer, Answer::Outcome(key, outcome));
                 }
-                self.release_early(desk, player.id);
+                self.release_early(desk, player);
                 // A departure is among the events.
                 if !evident && !departed {
-                    self.have_borne_out(desk, player.id, key, outcome);
+                    self.have_borne_out(desk, player, key, outcome);
                 }
             }
             Fact::SessionOpened { player, login, asked } => {
-                self.send_session_reply(desk, player, (login, asked), Index(0), true)
+                let peer = Contact { id: login.machine(player.id), ..player };
+                self.send_session_reply(desk, PlayerAt::new(player.id, peer), (login, asked), Index(0), true)
             }
-            Fact::LoginIgnored { player, asked } => {
-                _ = self.under_way.remove(&Repeatable::SessionRequest(player, asked))
-            }
+            Fact::LoginIgnored { peer, asked } => _ = self.under_way.remove(&Repeatable::SessionRequest(peer, asked)),
             Fact::Arrived(player) => {
                 if let Some((contact, (_, session))) = desk.state.contact(player).zip(desk.state.session(player)) {
-                    self.send_session_reply(desk, contact, (session.login, 0), Index(0), true);
+                    self.send_session_reply(desk, PlayerAt::new(player, contact), (session.login, 0), Index(0), true);
                 }
             }
             Fact::Reserved { player, from, id, room } => {
@@ -144,7 +148,7 @@ impl Coordinator {
             Fact::NewsForHome(player) => self.outbox.add(now, OutboxItem::TellHome(player)),
             Fact::Aborted => desk.env.net.rare(self.cell, Rare::TransferAborted),
             Fact::Departed { player, number } => {
-                self.audience.release(player);
+                self.audience.release(desk.state.last_session(player).map_or(player, |it| it.login.machine(player)));
                 self.outbox.add(now, OutboxItem::Deliver(number));
             }
             Fact::Delivered { from, departure, player, receipt } => {

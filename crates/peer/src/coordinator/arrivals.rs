@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use link::Vitals;
-use wire::{CellId, Contact, PeerId, PlayerId, Time};
+use wire::{CellId, Contact, PeerId, Time};
 
 use super::pacing::{ARRIVAL_BYTES, Backlog};
 use super::transfers::{ALWAYS_ROOM, GIVE_UP, OFFER_AGAIN};
@@ -52,7 +52,7 @@ pub(super) struct Arrivals {
     /// Oldest first.
     waiting: Vec<Waiting>,
     /// Who has lately been let in, and on whose word.
-    admitted: VecDeque<(Time, PlayerId, PeerId)>,
+    admitted: VecDeque<(Time, PeerId, PeerId)>,
     /// The bytes that the share had yet to carry, and when.
     debt: (usize, Time),
     /// What the uplink was thought to carry at the last look.
@@ -108,7 +108,8 @@ impl Coordinator {
     /// It comes before anybody asks whether `teller` speaks for the source, since that asking is a large part of the cost.
     pub fn puts_off(&mut self, desk: &mut Desk, teller: Contact, offer: &Message) -> bool {
         let &Message::Request(_, CellRequest::FromCell { from: source, ref body, .. }) = offer else { return false };
-        let &CellMessage::Offer { player, vitals, left_ms, .. } = body else { return false };
+        let &CellMessage::Offer { traveller, vitals, left_ms, .. } = body else { return false };
+        let player = traveller.peer;
         if self.admits(desk, player.id, teller.id) {
             return false;
         }
@@ -130,13 +131,13 @@ impl Coordinator {
             *rush_until = net.now + RUSH_LASTS;
         }
         let (hint, wait_ms) = (Hint::of_coordinator(self.epoch, net.me), wait.as_millis() as u16);
-        let body = CellMessage::Later { player: player.id, wait_ms, successor: self.relief };
+        let body = CellMessage::Later { player: traveller.player(), wait_ms, successor: self.relief };
         net.send(&teller, Message::Request(source, CellRequest::FromCell { from: self.cell, hint, body }));
         true
     }
 
     /// Whether a traveller may come now. Nobody passes those who wait.
-    pub(super) fn admits(&mut self, desk: &mut Desk, player: PlayerId, teller: PeerId) -> bool {
+    pub(super) fn admits(&mut self, desk: &mut Desk, player: PeerId, teller: PeerId) -> bool {
         self.tend_arrivals(desk);
         if self.audience.is_enrolled(player) || self.arrivals.admitted.iter().any(|it| it.1 == player) {
             return true;
@@ -191,7 +192,7 @@ impl Coordinator {
         (is_ordinary || is_paid_for) && (self.audience.len() < ALWAYS_ROOM || !is_swamped())
     }
 
-    fn admit(&mut self, desk: &mut Desk, player: PlayerId, teller: PeerId) {
+    fn admit(&mut self, desk: &mut Desk, player: PeerId, teller: PeerId) {
         let (net, arrivals) = (&mut desk.env.net, &mut self.arrivals);
         arrivals.admitted.push_back((net.now, player, teller));
         // A crowd's own traffic would have shown a sag.

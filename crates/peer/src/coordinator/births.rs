@@ -101,7 +101,7 @@ fn may_host(desk: &Desk, peer: PeerId) -> bool {
     net.standing(peer) != Standing::Down
         && !net.vitals(peer).condition.is_leaving()
         && !net.is_barred(peer)
-        && net.links.lent_key(peer).is_none()
+        && !peer.is_visitor()
         && (!net.is_too_old(peer) || is_needed())
 }
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use wire::{Contact, Index, MemberId, PeerId, PlayerId, Time};
+use wire::{Contact, Index, MemberId, PeerId, Time};
 
 use super::pacing::PACKET_OVERHEAD;
 use super::sessions::reply_in;
@@ -35,7 +35,7 @@ pub(super) struct Drafts {
     pub ahead: Option<Box<State>>,
     open: VecDeque<Open>,
     /// For the travellers whom those entries take in.
-    replies: Vec<(Index, PlayerId, Drafted)>,
+    replies: Vec<(Index, PeerId, Drafted)>,
     /// They get this entry's receipts, though they are not watching.
     strangers: Vec<(Index, Contact)>,
     paid_at: Time,
@@ -160,7 +160,11 @@ impl Coordinator {
                 && let Some(digest) = ahead.digest_answers(&applied.facts)
             {
                 let reply = reply_in(desk, ahead, player, session, Index(0));
-                self.drafts.replies.push((index, player, Drafted::Reply(Box::new(reply), digest)));
+                self.drafts.replies.push((
+                    index,
+                    session.login.machine(player),
+                    Drafted::Reply(Box::new(reply), digest),
+                ));
             }
         }
         Some(())

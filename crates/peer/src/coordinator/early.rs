@@ -23,22 +23,22 @@ pub(super) struct EarlyActions {
 impl EarlyActions {
     /// A player counts its copies that are at large, so it hears of each that is dropped.
     pub fn hold(&mut self, net: &mut Net, cell: CellId, asking: Asking) {
-        let (player, key) = (asking.player, asking.key);
-        let count = self.held.get(&player.id).map_or(0, Vec::len);
+        let Asking { player, peer, key, .. } = asking;
+        let count = self.held.get(&player).map_or(0, Vec::len);
         if count >= RECORDED_ACTIONS || self.bytes + asking.len() > MAX_BYTES || asking.waited >= LONGEST_WAIT {
-            return net.answer(&player, cell, Answer::NotYet(key));
+            return net.answer(&peer, cell, Answer::NotYet(key));
         }
         self.bytes += asking.len();
-        let (held, until) = (self.held.entry(player.id).or_default(), net.now + (LONGEST_WAIT - asking.waited));
+        let (held, until) = (self.held.entry(player).or_default(), net.now + (LONGEST_WAIT - asking.waited));
         let at = held.partition_point(|(it, _)| it.sequence.ordinal < asking.sequence.ordinal);
         held.insert(at, (asking, until));
-        net.answer(&player, cell, Answer::Early(key));
+        net.answer(&peer, cell, Answer::Early(key));
     }
 
     /// Drops the earlier copy of this action, if there is one.
     pub fn displace(&mut self, net: &mut Net, cell: CellId, newer: &Asking) {
-        if let Some(older) = self.take(newer.player.id, |it| it.key == newer.key) {
-            net.answer(&older.player, cell, Answer::NotYet(older.key));
+        if let Some(older) = self.take(newer.player, |it| it.key == newer.key) {
+            net.answer(&older.peer, cell, Answer::NotYet(older.key));
         }
     }
 
@@ -63,7 +63,7 @@ impl EarlyActions {
         for held in self.held.values_mut() {
             for (asking, _) in held.extract_if(.., |(_, until)| now >= *until) {
                 self.bytes -= asking.len();
-                net.answer(&asking.player, cell, Answer::NotYet(asking.key));
+                net.answer(&asking.peer, cell, Answer::NotYet(asking.key));
             }
         }
         self.held.retain(|_, held| !held.is_empty());

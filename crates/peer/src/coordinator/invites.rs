@@ -64,9 +64,10 @@ impl Coordinator {
 
     pub(super) fn on_application(&mut self, desk: &mut Desk, from: Contact, application: Application) {
         let Application { maker, code, proof, name, permit, pardoned, ticket, came_by } = application;
+        let key = desk.env.net.player_at(from.id);
         let is_waiting =
             |(asker, it, _): &(Contact, _, _)| asker.id == from.id && matches!(it, Question::Admission(..));
-        if self.questions.iter().any(is_waiting) || !code.is_held_by(from.id, &proof) {
+        if self.questions.iter().any(is_waiting) || !code.is_held_by(key, &proof) {
             return;
         }
         let is_its_own = |it: &Permit| it.stub.code == code && it.maker.peer() == maker;
@@ -76,7 +77,7 @@ impl Coordinator {
         let lineage = invite.and_then(|(chain, _)| chain.verify(&desk.env.net.world));
         let last_expulsion = invite.and_then(|(_, stub)| stub.last_expulsion());
         let follows_undated = invite.is_some_and(|(_, stub)| stub.follows_undated_expulsions());
-        let verdict = match (verdict(desk, from.id, maker, code), permit) {
+        let verdict = match (verdict(desk, key, maker, code), permit) {
             (Some(Err(Rejection::Unknown)), Some(permit)) => self.record(desk, permit).err().map(Err),
             // A new coordinator may have yet to apply the permit.
             (Some(Err(Rejection::Unknown)), None) => None,
@@ -85,16 +86,10 @@ impl Coordinator {
         if let Some(verdict) = verdict {
             return desk.env.net.answer(&from, self.cell, Answer::Admission(verdict));
         }
-        let listed = lineage.iter().flat_map(Lineage::ancestry).flat_map(|above| invites_used(desk, above, from.id));
+        let listed = lineage.iter().flat_map(Lineage::ancestry).flat_map(|above| invites_used(desk, above, key));
         let came_by = &Vec::from_iter(listed.chain(came_by));
-        let entrant = Entrant {
-            key: from.id,
-            came_by,
-            filter: pardoned,
-            last_expulsion,
-            follows_undated,
-            maker: lineage.as_ref(),
-        };
+        let entrant =
+            Entrant { key, came_by, filter: pardoned, last_expulsion, follows_undated, maker: lineage.as_ref() };
         let net = &mut desk.env.net;
         if let Some(expulsion) = net.lineages.expulsions.unpardoned(entrant) {
             // A peer without a lineage hears no gossip.
@@ -108,12 +103,12 @@ impl Coordinator {
         let ticket = ticket.filter(|it| desk.group.config().on_peer(it.by).is_some());
         // Whoever has no invite takes no place from those who have.
         if lineage.is_some()
-            && let Some(ticket) = self.applicants.join(net, self.cell, from.id, ticket)
+            && let Some(ticket) = self.applicants.join(net, self.cell, key, ticket)
         {
             return net.answer(&from, self.cell, Answer::Queued(Box::new(ticket)));
         }
         let (now, date, name) = (desk.env.net.now, desk.env.net.date(), name.chars().take(MAX_LABEL).collect());
-        let change = InviteChange::Use { maker, code, guest: from.id, name, date: date.as_secs() };
+        let change = InviteChange::Use { maker, code, guest: key, name, date: date.as_secs() };
         if public_link(desk, maker, code).is_none() {
             self.submit(now, Command::Invites(change));
         }
@@ -121,7 +116,7 @@ impl Coordinator {
     }
 
     pub(super) fn answer_application(&self, desk: &mut Desk, applicant: Contact, maker: PeerId, code: CodeId) {
-        let verdict = verdict(desk, applicant.id, maker, code).or_else(|| {
+        let verdict = verdict(desk, desk.env.net.player_at(applicant.id), maker, code).or_else(|| {
             let mut admittance = public_link(desk, maker, code)?;
             admittance.introduced = desk.env.net.lineages.introductions.welcome(applicant);
             Some(Ok(admittance))

@@ -10,15 +10,16 @@ use crate::message::Answer;
 impl Coordinator {
     pub(super) fn on_mail(&mut self, desk: &mut Desk, from: Contact, serial: Tag, posting: Box<Posting>) {
         let net = &mut desk.env.net;
-        if let Some(login) = desk.state.login_that_fences(from.id, &posting) {
+        let sender = net.player_at(from.id);
+        if let Some(login) = desk.state.login_that_fences(sender, &posting) {
             return net.answer(&from, self.cell, Answer::Fenced(login));
         }
-        if let Some(stamp) = desk.state.stamp_lacked(from.id, &posting) {
+        if let Some(stamp) = desk.state.stamp_lacked(sender, &posting) {
             return net.answer(&from, self.cell, Answer::Unstamped(serial, stamp));
         }
         let members = desk.group.config().members.len() - 1;
         if desk.state.lead_to(posting.mail.to).is_some()
-            && (self.audience.len() <= 1 || self.pacing.has_its_turn(net, from.id, posting.mail.action.len(), members))
+            && (self.audience.len() <= 1 || self.pacing.has_its_turn(net, sender, posting.mail.action.len(), members))
         {
             self.judge_mail(desk, from, serial, posting, false);
         }
@@ -33,13 +34,14 @@ impl Coordinator {
         posting: Box<Posting>,
         has_waited: bool,
     ) {
-        let (now, kind) = (desk.env.net.now, Repeatable::Mail(from.id, posting.mail.to));
-        if from.id == posting.mail.to || desk.state.game_counts_read_letters() {
-            return self.submit(now, Command::Post(from, serial, posting));
+        let logged = desk.env.net.as_logged(from);
+        let (now, kind) = (desk.env.net.now, Repeatable::Mail(logged.id, posting.mail.to));
+        if logged.id == posting.mail.to || desk.state.game_counts_read_letters() {
+            return self.submit(now, Command::Post(logged, serial, posting));
         }
-        match self.is_its_turn(desk, kind).then(|| lack_of_room(desk, from.id, &posting.mail)) {
+        match self.is_its_turn(desk, kind).then(|| lack_of_room(desk, logged.id, &posting.mail)) {
             Some(None) => {
-                self.submit(now, Command::Post(from, serial, posting));
+                self.submit(now, Command::Post(logged, serial, posting));
                 self.take_turn(desk, from, kind);
             }
             Some(breach) if has_waited => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),

@@ -90,7 +90,7 @@ pub(crate) struct Desk<'a> {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Repeatable {
-    SessionRequest(PlayerId, u32),
+    SessionRequest(PeerId, u32),
     Reservation(PlayerId),
     Arrival(CellId, TransferNumber),
     Takeover(PlayerId),
@@ -295,15 +295,15 @@ impl Coordinator {
     }
 
     pub fn on_request(&mut self, desk: &mut Desk, from: Contact, request: CellRequest) {
-        let now = desk.env.net.now;
+        let (now, player) = (desk.env.net.now, desk.env.net.player_at(from.id));
         match request {
             // Only a peer with altered code sends these.
             CellRequest::Act { action, .. } if desk.env.game.check_length(&action, false).is_err() => {}
             CellRequest::Mail(_, it) if desk.env.game.check_length(&it.mail.action, true).is_err() => {}
             CellRequest::Act { login, key, sequence, action, is_astray, is_repeat, signature, waited_ms, way } => {
-                let fresh = !self.crossings.contains_key(&from.id);
-                if let Some(way) = way.filter(|_| desk.state.session(from.id).is_some())
-                    && let Some(Ok(to)) = desk.state.game.destination(from.id, &action)
+                let fresh = !self.crossings.contains_key(&player);
+                if let Some(way) = way.filter(|_| desk.state.session(player).is_some())
+                    && let Some(Ok(to)) = desk.state.game.destination(player, &action)
                     && desk.env.routes.vouched(now, to).is_none()
                     // The copy that a standby has held brought no way.
                     && (fresh || desk.env.routes.coordinator(to).is_none())
@@ -312,16 +312,19 @@ impl Coordinator {
                 }
                 let waited = Duration::from_millis(waited_ms.into());
                 let action = (!is_astray).then_some(action);
-                self.on_act(desk, Asking { player: from, login, key, sequence, action, is_repeat, signature, waited });
+                self.on_act(
+                    desk,
+                    Asking { player, peer: from, login, key, sequence, action, is_repeat, signature, waited },
+                );
             }
             CellRequest::Goodbye(login) => self.on_goodbye(desk, from, login),
-            CellRequest::Stay if desk.state.session(from.id).is_none() => self.redirect(desk, from),
+            CellRequest::Stay if desk.state.session(player).is_none() => self.redirect(desk, from),
             CellRequest::Stay => self.audience.hear(&mut desk.env.net, from),
             CellRequest::Enter(entrance) if self.costs_nothing(desk, from, &entrance) => {
                 self.on_enter(desk, from, *entrance)
             }
             CellRequest::Enter(_) | CellRequest::Starved(_) if desk.env.net.is_backed_up() => {
-                if desk.state.game.is_present(from.id) {
+                if desk.state.game.is_present(player) {
                     self.audience.touch(now, from);
                 }
             }
@@ -355,10 +358,10 @@ impl Coordinator {
             CellRequest::Apply(application) => self.on_application(desk, from, *application),
             CellRequest::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
             CellRequest::Approach { from: source, id, .. } => self.on_approach(desk, from, source, id),
-            CellRequest::Relayed { from: source, hint, player, id } => {
-                self.on_relayed(desk, from, (source, hint), player, id)
+            CellRequest::Relayed { from: source, hint, traveller, id } => {
+                self.on_relayed(desk, from, (source, hint), traveller, id)
             }
-            CellRequest::Unanswered(complaint) => self.on_complaint(desk, from.id, complaint),
+            CellRequest::Unanswered(complaint) => self.on_complaint(desk, player, complaint),
             CellRequest::IsBorn(child) => births::tell_if_born(desk, from, self.cell, child),
             CellRequest::CreateChild(child, leads) => self.on_create_child(desk, from, child, &leads),
             CellRequest::FromCell { from: cell, hint, body } if desk.env.net.world.contains(cell) => {
@@ -390,7 +393,7 @@ impl Coordinator {
         self.send_drafts(desk);
         self.review_load(desk);
         if let Some(lapsed) = self.audience.review(&mut desk.env.net, desk.group.config()) {
-            lapsed.into_iter().for_each(|player| self.log_out(desk, player));
+            lapsed.into_iter().for_each(|peer| self.log_out(desk, peer));
             let crew = self.audience.crew();
             if crew != desk.state.crew && self.queue.len() < FULL_QUEUE / 8 {
                 self.submit_casually(desk.env.net.now, Command::Crew(crew));

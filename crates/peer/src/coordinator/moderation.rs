@@ -11,6 +11,7 @@ use crate::net::Signal;
 impl Coordinator {
     pub(super) fn on_moderation(&mut self, desk: &mut Desk, from: Contact, serial: Tag, request: ModerationRequest) {
         let (net, state) = (&mut desk.env.net, desk.state);
+        let logged = net.as_logged(from);
         // This peer's order may be ahead of the cell's, and then heads the next entry.
         let is_moderator = net.lineages.bans.authority_of(&net.world, from.id).is_some();
         let answer = match request {
@@ -18,11 +19,13 @@ impl Coordinator {
                 Matter::Report { .. } if net.inbox_cell() != Some(self.cell) => return,
                 Matter::File(_) if self.cell != tree::ROOT => return,
                 Matter::Resolve { .. } | Matter::Intervene(_) if !is_moderator => return net.tell_any_rank(&from),
-                ref matter if let Some(result) = state.foregone(from.id, matter) => ModerationAnswer::Done(result),
-                _ if !submission.is_from(from.id, &net.world, self.cell) => return,
+                ref matter if let Some(result) = state.foregone(logged.id, matter) => ModerationAnswer::Done(result),
+                _ if !submission.is_from(logged.id, &net.world, self.cell) => return,
                 _ => {
-                    return self
-                        .submit(net.now, Command::Moderate { from, serial, date: net.lineages.bans.date, submission });
+                    return self.submit(
+                        net.now,
+                        Command::Moderate { from: logged, serial, date: net.lineages.bans.date, submission },
+                    );
                 }
             },
             ModerationRequest::BannedKeys => ModerationAnswer::BannedKeys(state.additions.rulings.banned_keys()),
@@ -72,10 +75,10 @@ impl Coordinator {
         let net = &mut desk.env.net;
         let is_newcomer = net.lineages.of(player.id).is_some_and(|it| it.is_screened() && !net.lineages.is_out(it));
         let (name, date) = (name.chars().take(MAX_LABEL).collect(), net.lineages.bans.date);
-        match desk.state.inbox.lists(player.id) {
+        match desk.state.inbox.lists(net.player_at(player.id)) {
             _ if !is_newcomer || net.inbox_cell() != Some(self.cell) => {}
             Some(is_listed) => net.answer(&player, self.cell, Answer::Listed(is_listed)),
-            None => self.submit(net.now, Command::ListNewcomer { player, name, date }),
+            None => self.submit(net.now, Command::ListNewcomer { player: net.as_logged(player), name, date }),
         }
     }
 }

@@ -118,7 +118,7 @@ impl Coordinator {
         self.queued_bytes -= self.queue.iter().take(count).map(wire::encoded_len).sum::<usize>();
         let mut commands: Vec<_> = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
         let withheld = withhold_unvouched(desk, &mut commands);
-        commands.extend(self.showings(desk.state));
+        commands.extend(self.showings(&desk.env.net, desk.state));
         // An idle cell's image stays as it is.
         let is_idle = commands.is_empty() && self.audience.is_empty();
         if !is_idle && !desk.state.digests_events() {

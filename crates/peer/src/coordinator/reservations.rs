@@ -15,7 +15,7 @@ use super::{Coordinator, Desk, Repeatable};
 use crate::cell::{Command, MAX_PRESENT};
 use crate::disk::Waiter;
 use crate::env::Env;
-use crate::message::{CellMessage, CellRequest, Hint, Message};
+use crate::message::{CellMessage, CellRequest, Hint, Message, PlayerAt};
 use crate::sizes::CROWD;
 
 /// A commit is believed for about as long as another would take. Five seconds saved two trips of most crossings, but let players
@@ -45,9 +45,10 @@ impl Coordinator {
         desk: &mut Desk,
         member: Contact,
         (source, hint): (CellId, Hint),
-        player: Contact,
+        traveller: PlayerAt,
         id: ActionId,
     ) {
+        let player = traveller.peer;
         if desk.group.config().on_peer(member.id).is_some()
             && desk.env.net.world.contains(source)
             && desk.env.routes.tellers.may_add(&desk.env.net, member.id, [&player].into_iter())
@@ -56,7 +57,7 @@ impl Coordinator {
             desk.env.routes.learn(&mut desk.env.net, source, member, hint.into_hearsay());
             self.await_call(desk, player);
             desk.env.net.check(player);
-            self.reserve(desk, player, source, id, 0);
+            self.reserve(desk, traveller, source, id, 0);
         }
     }
 
@@ -65,21 +66,22 @@ impl Coordinator {
         if let Some(asker) = desk.env.routes.coordinator(source)
             && self.admits(desk, player.id, asker.id)
         {
+            let traveller = PlayerAt::new(desk.env.net.player_at(player.id), player);
             // The reservation follows all the same, since too few of the others may be able to tell the source.
             if self.seems_fit(desk) {
                 let rules = Some(desk.state.rules_version());
-                say_fit(desk.env, desk.group, self.cell, (source, asker), (player.id, id), rules);
+                say_fit(desk.env, desk.group, self.cell, (source, asker), (traveller.player(), id), rules);
             }
-            self.reserve(desk, player, source, id, 0);
+            self.reserve(desk, traveller, source, id, 0);
         }
     }
 
-    pub(super) fn reserve(&mut self, desk: &mut Desk, traveller: Contact, from: CellId, id: ActionId, rules: u16) {
-        let player = traveller.id;
+    pub(super) fn reserve(&mut self, desk: &mut Desk, traveller: PlayerAt, from: CellId, id: ActionId, rules: u16) {
+        let player = traveller.player();
         if rules <= desk.state.rules_version() && self.can_answer_from_memory(desk) {
             self.answer_crossing(desk, player, from, id, true);
         } else if self.under_way.insert(Repeatable::Reservation(player)) {
-            self.introduce(desk, traveller);
+            self.introduce(desk, traveller.peer);
             // Most soon go back, and that coordinator then needs our voters' signatures.
             if let Some(there) = desk.env.routes.vouched(desk.env.net.now, from).and_then(|it| it.coordinator) {
                 self.introduce(desk, there);

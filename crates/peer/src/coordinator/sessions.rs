@@ -8,7 +8,8 @@ use super::{Awaited, Coordinator, Desk, FULL_QUEUE, Question, Repeatable};
 use crate::cell::{Command, Login, SessionRecord, State, tree as family};
 use crate::env::Env;
 use crate::feed::Voters;
-use crate::message::{Answer, Entrance, Hint, SessionReply};
+use crate::message::{Answer, Entrance, Hint, PlayerAt, SessionReply};
+use crate::net::Net;
 use crate::sizes::CROWD;
 
 /// About how big a view is: in itself, and for each avatar in it.
@@ -21,7 +22,7 @@ impl Coordinator {
     pub(super) fn costs_nothing(&self, desk: &Desk, player: Contact, entrance: &Entrance) -> bool {
         entrance.fresh_at.is_some()
             && self.questions.len() < FULL_QUEUE
-            && is_in(desk.state, player, entrance.login)
+            && is_in(desk, player, entrance.login)
             && entrance.perch.is_some_and(|relay| self.audience.would_leave_under(player.id, relay))
     }
 
@@ -29,12 +30,16 @@ impl Coordinator {
         let (now, stays_put) = (desk.env.net.now, self.costs_nothing(desk, player, &entrance));
         let Entrance { login, signature, asked, vitals, perch, config, start, seen, fresh_at, reached, needs_view } =
             entrance;
+        let (logged, key) = (desk.env.net.as_logged(player), desk.env.net.player_at(player.id));
+        if login.machine(key) != player.id {
+            return;
+        }
         let lacks_sequel = |seen| reached.is_some_and(|index| desk.group.lacks_sequel(&seen, index));
         if seen.is_some_and(|seen| desk.group.lacks(&seen) || lacks_sequel(seen)) {
-            desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
+            desk.env.raise(self.cell, protocol::Trouble::Forked, Some(key));
             return desk.env.net.answer(&player, self.cell, Answer::Forked);
         }
-        if let Some(session) = desk.state.sought_session(player.id, login) {
+        if let Some(session) = desk.state.sought_session(key, login) {
             if session.login.bars(login) {
                 return desk.env.net.answer(&player, self.cell, Answer::Fenced(session.login));
             }
@@ -51,19 +56,19 @@ impl Coordinator {
                 false => self.enrol(desk, player, vitals, perch),
             }
             if desk.env.planted.has(Bug::ServeLaggingView) && session.login == login {
-                return self.send_session_reply(desk, player, (login, asked), config, true);
+                return self.send_session_reply(desk, PlayerAt::new(key, player), (login, asked), config, true);
             }
-            return match is_in(desk.state, player, login) {
+            return match is_in(desk, player, login) {
                 true => self.ask(now, player, Question::SessionRequest { login, asked, config, fresh_at, needs_view }),
                 false => self.log_in(desk, player, login, asked, Box::new(signature)),
             };
         }
-        let is_home = family::home_of(&desk.env.net.world, player.id) == self.cell;
-        let lead = desk.state.lead_to(player.id);
+        let is_home = family::home_of(&desk.env.net.world, key) == self.cell;
+        let lead = desk.state.lead_to(key);
         match start.filter(|start| is_home && desk.env.net.world.contains(start.0.cell)).map(|start| *start) {
             Some((start, hint, signature)) if lead.is_none() => {
                 desk.env.routes.follow(&mut desk.env.net, start.cell, player, hint);
-                self.submit(now, Command::Register { player, login, start, signature: Box::new(signature) });
+                self.submit(now, Command::Register { player: logged, login, start, signature: Box::new(signature) });
             }
             // The avatar has been made, and waits for a way that its player has found meanwhile.
             Some((start, hint, _))
@@ -87,22 +92,32 @@ impl Coordinator {
         asked: u32,
         signature: Box<Signature>,
     ) {
-        let (now, kind) = (desk.env.net.now, Repeatable::Takeover(player.id));
-        match desk.state.session(player.id) {
+        let (now, logged) = (desk.env.net.now, desk.env.net.as_logged(player));
+        let kind = Repeatable::Takeover(logged.id);
+        match desk.state.session(logged.id) {
             Some((token, session)) if session.login != login && !session.login.bars(login) => {
                 if !self.is_its_turn(desk, kind) {
                     return self.ask(now, player, Question::Login { login, asked, signature });
                 }
+                let former = session.login.machine(logged.id);
+                if former != player.id {
+                    self.audience.release(former);
+                }
                 self.submit(now, Command::Logout(token));
-                self.submit(now, Command::Login { player, login, asked, signature });
+                self.submit(now, Command::Login { player: logged, login, asked, signature });
                 self.take_turn(desk, player, kind);
             }
-            _ => self.submit(now, Command::Login { player, login, asked, signature }),
+            _ => self.submit(now, Command::Login { player: logged, login, asked, signature }),
         }
     }
 
     pub(super) fn on_goodbye(&mut self, desk: &mut Desk, player: Contact, login: Login) {
-        if desk.state.session(player.id).is_none_or(|(_, session)| session.login == login) {
+        // It may be of an earlier run of the same peer.
+        if desk
+            .state
+            .session(player.id)
+            .is_none_or(|(_, session)| session.login == login || session.login.lent.is_some())
+        {
             self.audience.on_goodbye(&mut desk.env.net, player.id);
             self.log_out(desk, player.id);
         }
@@ -111,7 +126,7 @@ impl Coordinator {
     /// The view, and the proof that the home's coordinator speaks for it, then overlap the commit that makes the avatar.
     pub(super) fn on_expect(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals, (home, hint): (CellId, Hint)) {
         let net = &mut desk.env.net;
-        if home != family::home_of(&net.world, player.id) || self.pacing.is_swamped(net) {
+        if home != family::home_of(&net.world, net.player_at(player.id)) || self.pacing.is_swamped(net) {
             return;
         }
         if hint.voters.is_empty() {
@@ -142,7 +157,7 @@ impl Coordinator {
         let attachment = desk.env.feeds.replicated_view(self.cell).and_then(|replicated| replicated.view.attachment());
         let view_bytes =
             VIEW_BYTES.0 + VIEW_BYTES.1 * desk.state.game.present_count() + attachment.map_or(0, |it| it.len as usize);
-        let newcomer = !desk.state.game.is_present(player.id);
+        let newcomer = desk.state.present_at(player.id).is_none();
         self.audience.enrol(&mut desk.env.net, player, vitals, if newcomer { view_bytes } else { 0 }, perch);
         if newcomer && self.audience.is_direct(player.id) == Some(true) {
             self.charge_arrival(view_bytes);
@@ -168,7 +183,7 @@ impl Coordinator {
     pub(super) fn redirect(&self, desk: &mut Desk, player: Contact) {
         let lead = desk
             .state
-            .lead_to(player.id)
+            .lead_to(desk.env.net.player_at(player.id))
             .map(|lead| (lead, desk.env.routes.hint(lead.cell).cloned().unwrap_or_default()));
         desk.env.net.answer(&player, self.cell, Answer::Elsewhere(lead));
     }
@@ -177,14 +192,15 @@ impl Coordinator {
     pub(super) fn send_session_reply(
         &mut self,
         desk: &mut Desk,
-        player: Contact,
+        asker: PlayerAt,
         (login, asked): (Login, u32),
         config: Index,
         needs_view: bool,
     ) {
+        let (key, player) = (asker.player(), asker.peer);
         self.under_way.remove(&Repeatable::SessionRequest(player.id, asked));
         let state = desk.state;
-        let Some((_, session)) = state.session(player.id) else {
+        let Some((_, session)) = state.session(key) else {
             return self.redirect(desk, player);
         };
         if session.login != login {
@@ -193,7 +209,7 @@ impl Coordinator {
         if !self.audience.touch(desk.env.net.now, player) {
             self.enrol(desk, player, Vitals::default(), None);
         }
-        let mut reply = Box::new(SessionReply { asked, ..reply_in(desk, state, player.id, session, config) });
+        let mut reply = Box::new(SessionReply { asked, ..reply_in(desk, state, key, session, config) });
         if needs_view {
             self.answers.send(&mut desk.env.net, self.cell, player, Answer::SessionReply(reply));
         } else {
@@ -203,26 +219,28 @@ impl Coordinator {
     }
 
     /// For the players whom the next entry is to give a view.
-    pub(super) fn showings(&self, state: &State) -> impl Iterator<Item = Command> {
+    pub(super) fn showings(&self, net: &Net, state: &State) -> impl Iterator<Item = Command> {
         self.questions.iter().filter_map(|question| match question {
             (player, Question::SessionRequest { needs_view: true, .. }, Awaited::Commands(_)) => {
-                Some(Command::Show(state.session(player.id)?.0))
+                Some(Command::Show(state.session(net.player_at(player.id))?.0))
             }
             _ => None,
         })
     }
 
-    pub(super) fn log_out(&mut self, desk: &mut Desk, player: PlayerId) {
-        if let Some((token, _)) = desk.state.session(player).filter(|_| desk.state.game.is_present(player)) {
+    /// Takes the avatar out of sight, unless another peer has its login by now.
+    pub(super) fn log_out(&mut self, desk: &mut Desk, peer: PeerId) {
+        if let Some((token, _)) = desk.state.present_at(peer).and_then(|player| desk.state.session(player)) {
             self.submit_casually(desk.env.net.now, Command::Logout(token));
         }
     }
 }
 
-fn is_in(state: &State, player: Contact, login: Login) -> bool {
-    state.sought_session(player.id, login).is_some_and(|session| session.login == login)
-        && state.contact(player.id) == Some(player)
-        && state.game.is_present(player.id)
+fn is_in(desk: &Desk, peer: Contact, login: Login) -> bool {
+    let (state, player) = (desk.state, desk.env.net.player_at(peer.id));
+    state.sought_session(player, login).is_some_and(|session| session.login == login)
+        && state.contact(player) == Some(peer)
+        && state.game.is_present(player)
 }
 
 /// An unasked reply, as of `state`, to a player who knows the voters of `config`.

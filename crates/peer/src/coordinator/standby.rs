@@ -39,7 +39,7 @@ impl Coordinator {
         } else if !is_due {
             return;
         }
-        announcement.told.retain(|&player| desk.state.game.is_present(player));
+        announcement.told.retain(|&player| desk.state.present_at(player).is_some());
         for player in desk.state.present() {
             if !announcement.told.contains(&player.id) {
                 announcement.told.push(player.id);

@@ -7,7 +7,7 @@ use wire::{Bytes, CellId, Contact, Epoch, Hash, PeerId, PlayerId, Signature, Tim
 
 use super::{Coordinator, Desk};
 use crate::cell::{Command, Export, FencingToken, RequestKey, Sequence, TransferNotice};
-use crate::message::{Answer, CellMessage, CellRequest, Certified, Hint, Message, RouteTalk};
+use crate::message::{Answer, CellMessage, CellRequest, Certified, Hint, Message, PlayerAt, RouteTalk};
 use crate::net::Net;
 
 /// The source gives up after this long, so the player is back in play within five seconds. It always waits for one commit.
@@ -21,7 +21,7 @@ pub(super) const ALWAYS_ROOM: usize = 4;
 
 /// A crossing that has been offered. Nothing of it is in the log yet.
 pub(super) struct Crossing {
-    player: Contact,
+    traveller: PlayerAt,
     token: FencingToken,
     key: RequestKey,
     sequence: Sequence,
@@ -61,7 +61,7 @@ impl Coordinator {
     pub(super) fn begin_crossing(
         &mut self,
         desk: &mut Desk,
-        player: Contact,
+        traveller: PlayerAt,
         token: FencingToken,
         (key, sequence): (RequestKey, Sequence),
         (action, signature): (Bytes, Signature),
@@ -69,9 +69,9 @@ impl Coordinator {
     ) {
         let (now, slowness) = (desk.env.net.now, desk.env.net.slowness());
         // One at a time. The player repeats any other.
-        if !self.crossings.contains_key(&player.id) {
+        if !self.crossings.contains_key(&traveller.player()) {
             let mut crossing = Crossing {
-                player,
+                traveller,
                 token,
                 key,
                 sequence,
@@ -88,14 +88,14 @@ impl Coordinator {
             desk.env.routes.head_for(&desk.env.net, to);
             desk.env.routes.seek_destination(&mut desk.env.net, to);
             self.offer(desk, &crossing);
-            self.crossings.insert(player.id, crossing);
+            self.crossings.insert(traveller.player(), crossing);
         }
     }
 
     fn offer(&self, desk: &mut Desk, crossing: &Crossing) {
-        let vitals = self.audience.vitals(crossing.player.id);
+        let vitals = self.audience.vitals(crossing.traveller.peer.id);
         let offer = CellMessage::Offer {
-            player: crossing.player,
+            traveller: crossing.traveller,
             id: crossing.key.id,
             vitals,
             rules: desk.state.rules_version(),
@@ -124,7 +124,7 @@ impl Coordinator {
     /// Without this the player would have to ask around before believing the destination's session reply.
     fn name_destination(&self, desk: &mut Desk, crossing: &Crossing) {
         if let Some(hint) = desk.env.routes.vouched(desk.env.net.now, crossing.to) {
-            desk.env.net.answer(&crossing.player, self.cell, Answer::Ahead(crossing.to, hint.clone()));
+            desk.env.net.answer(&crossing.traveller.peer, self.cell, Answer::Ahead(crossing.to, hint.clone()));
         }
     }
 
@@ -202,7 +202,8 @@ impl Coordinator {
             }
             // The source can still abort, which is better than an avatar that waits between two cells.
             CellMessage::Offer { rules, .. } if !self.will_have(desk, rules) => {}
-            CellMessage::Offer { player, id, vitals, rules, .. } => {
+            CellMessage::Offer { traveller, id, vitals, rules, .. } => {
+                let player = traveller.peer;
                 // The view, the attachment and both handshakes then overlap the commits that follow.
                 if !self.audience.is_enrolled(player.id) {
                     let is_stranger = !desk.env.net.links.is_warm(now, player.id) && player.id != desk.env.net.me.id;
@@ -213,7 +214,7 @@ impl Coordinator {
                         desk.env.feeds.serve_unasked(&mut desk.env.net, self.cell, player);
                     }
                 }
-                self.reserve(desk, player, from, id, rules);
+                self.reserve(desk, traveller, from, id, rules);
                 desk.env.routes.expect_certificate(&mut desk.env.net, from);
                 self.seek_endorsement(desk, from);
             }
@@ -269,7 +270,7 @@ impl Coordinator {
         let Some(hint) = desk.env.routes.vouched(now, cell).filter(is_of_a_follower) else { return };
         let bound_there = self.crossings.values_mut().filter(|it| it.to == cell);
         for player in Vec::from_iter(
-            bound_there.filter_map(|it| it.count_fit(hint, voter, receipt.epoch).then_some(it.player.id)),
+            bound_there.filter_map(|it| it.count_fit(hint, voter, receipt.epoch).then_some(it.traveller.player())),
         ) {
             self.conclude(now, player, None);
         }

@@ -302,7 +302,8 @@ impl Agreement {
     }
 
     pub fn ask_voters(&self, net: &mut Net, cell: CellId, watcher: Option<PeerId>) {
-        net.ask_voters(self.voters.contacts.iter(), Message::Feed(cell, FeedTalk::Word(WordTalk::AskEvents(watcher))));
+        let question = WordTalk::AskEvents(watcher.map(|it| net.listener_at(it)));
+        net.ask_voters(self.voters.contacts.iter(), Message::Feed(cell, FeedTalk::Word(question)));
     }
 
     /// Starts the wait for words, unless it has begun.

@@ -171,7 +171,7 @@ impl Host {
     pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
         self.replicas.get_mut(&cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
         if let CellRequest::Act { key, .. } = request
-            && self.has_no_room_for_request(env, from.id, cell, &request)
+            && self.has_no_room_for_request(env, env.net.player_at(from.id), cell, &request)
         {
             return env.net.answer(&from, cell, Answer::Overloaded(key));
         }
@@ -203,14 +203,15 @@ impl Host {
             && let Some(replica) = self.touch(cell)
         {
             // The answer says who coordinates, in case the player is mistaken about that.
-            replica.on_complaint(env, from.id, complaint.clone());
+            replica.on_complaint(env, env.net.player_at(from.id), complaint.clone());
         }
         if let CellRequest::Approach { from: source, id, tell: Some(asker) } = request
             && let Some(replica) = self.replicas.get(&cell).filter(|it| it.group.role() != Role::Coordinator)
         {
-            return replica.on_approach(env, from.id, (source, asker), id);
+            return replica.on_approach(env, env.net.player_at(from.id), (source, asker), id);
         }
-        if let CellRequest::FromCell { from: source, ref hint, body: CellMessage::Offer { player, id, .. } } = request
+        if let CellRequest::FromCell { from: source, ref hint, body: CellMessage::Offer { traveller, id, .. } } =
+            request
             && let Some(coordinator) = self.replicas.get(&cell).and_then(|it| it.group.coordinator())
             && coordinator.id != env.net.me.id
         {
@@ -218,7 +219,7 @@ impl Host {
             if env.routes.is_one_of_many(&env.net, cell) {
                 return self.give_directions(&mut env.net, from, cell);
             }
-            let relayed = CellRequest::Relayed { from: source, hint: hint.clone(), player, id };
+            let relayed = CellRequest::Relayed { from: source, hint: hint.clone(), traveller, id };
             env.net.send(&coordinator, Message::Request(cell, relayed));
         }
         if let CellRequest::FromCell { from: source, body: CellMessage::Deliver(delivery, certified), .. } = &request

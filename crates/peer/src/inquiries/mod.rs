@@ -79,7 +79,7 @@ impl Inquiry {
 
     /// A follower hears of a commit only with the next entry, and so may lack a letter that was confirmed.
     fn wants_first_hand(&self, net: &Net) -> bool {
-        self.cell == tree::home_of(&net.world, net.me.id) && net.now + DEADLINE < self.deadline + FIRST_HAND
+        self.cell == tree::home_of(&net.world, net.player()) && net.now + DEADLINE < self.deadline + FIRST_HAND
     }
 }
 
@@ -193,7 +193,7 @@ impl Inquiries {
         let Subject::StaleRead(reading) = &inquiry.subject else { return };
         let read = reading.among(game.letters(&scene.private), hashes.unwrap_or_default());
         let unseal =
-            || game.unseal(scene.private.clone(), net.me.id, &|sender| wire::Seal::between(&net.identity, sender));
+            || game.unseal(scene.private.clone(), net.player(), &|sender| wire::Seal::between(&net.identity, sender));
         let Some(private) = net.identity.attempt(unseal) else { return };
         scene.private = private;
         if player.show_from_afar(net, inquiry.asker(), inquiry.tag, proposals, scene, read) {

@@ -63,7 +63,7 @@ impl ReadMarks {
     }
 
     pub(super) fn on_posted(&mut self, net: &Net, serial: Tag, cell: CellId) {
-        if cell == tree::home_of(&net.world, net.me.id) {
+        if cell == tree::home_of(&net.world, net.player()) {
             let answered = self.unsaved.extract_if(.., |_, it| it.serial == Some(serial));
             self.saved.extend(answered.map(|(letter, _)| (letter, net.now)));
             self.saved.drain(..self.saved.len().saturating_sub(MAX_OPEN));
@@ -75,7 +75,7 @@ impl ReadMarks {
     }
 
     pub(super) fn tend(&mut self, env: &mut Env, player: &Player, last_serial: &mut Tag) {
-        let (now, me) = (env.net.now, env.net.me.id);
+        let (now, me) = (env.net.now, env.net.player());
         self.unsaved.retain(|_, it| now < it.deadline && !player.is_fenced());
         for (&letter, unsaved) in self.unsaved.iter_mut().filter(|(_, it)| now >= it.next) {
             let serial = *unsaved.serial.get_or_insert_with(|| {

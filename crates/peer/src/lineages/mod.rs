@@ -42,6 +42,9 @@ pub(crate) struct Lineages {
     pub expulsions: Expulsions,
     pub bans: Bans,
     pub introductions: Introductions,
+    /// This peer's id, if that is not its player's key.
+    pub as_visitor: Option<PeerId>,
+    /// By peer. A visitor's lineage is under its player's key as well.
     others: Map<PeerId, Acquaintance>,
 }
 
@@ -68,12 +71,18 @@ impl Lineages {
     }
 
     pub fn of(&self, peer: PeerId) -> Option<&Lineage> {
-        self.own.as_ref().filter(|own| own.peer() == peer).or_else(|| self.others.get(&peer)?.lineage.as_ref())
+        let own = self.own.as_ref().filter(|own| self.as_visitor.unwrap_or(own.peer()) == peer);
+        own.or_else(|| self.others.get(&peer)?.lineage.as_ref())
     }
 
-    /// Those of other peers.
+    /// Those of other players, one for each.
     pub fn known(&self) -> impl Iterator<Item = &Lineage> {
-        self.others.values().filter_map(|it| it.lineage.as_ref())
+        self.by_peer().filter(|(peer, _)| !peer.is_visitor()).map(|(_, lineage)| lineage)
+    }
+
+    /// With the peers at which those players may be reached, visitors' too.
+    pub fn by_peer(&self) -> impl Iterator<Item = (PeerId, &Lineage)> {
+        self.others.iter().filter_map(|(&peer, it)| Some((peer, it.lineage.as_ref()?)))
     }
 
     pub fn is_admitted(&self, peer: PeerId) -> bool {
@@ -144,6 +153,16 @@ impl Lineages {
         (entry.lineage, entry.may_have_another) = (Some(lineage), false);
     }
 
+    /// The same, whichever of its player's peers has shown it. A page's old lineage puts no installed peer out.
+    pub fn note_from(&mut self, peer: PeerId, lineage: Lineage) {
+        if peer.is_visitor() {
+            self.entry(peer).lineage = Some(lineage.clone());
+        }
+        if !peer.is_visitor() || self.of(lineage.peer()).is_none_or(|known| self.is_out(known)) {
+            self.note(lineage);
+        }
+    }
+
     /// Whether this peer has restarted, and has shown no lineage since.
     pub fn may_have_another(&self, peer: PeerId) -> bool {
         self.others.get(&peer).is_some_and(|it| it.may_have_another)
@@ -175,8 +194,12 @@ impl Lineages {
 
     /// Forgets those with whom nothing has happened since the last call, unless they are still `in_touch`.
     pub fn sweep(&mut self, in_touch: impl Fn(PeerId) -> bool) {
-        if self.others.len() > FEW {
-            self.others.retain(|&peer, it| !std::mem::replace(&mut it.is_idle, true) || in_touch(peer));
+        let stays = |peer, it: &mut Acquaintance| !std::mem::replace(&mut it.is_idle, true) || in_touch(peer);
+        // A visitor's peer never comes back.
+        self.others.retain(|&peer, it| !peer.is_visitor() || stays(peer, it));
+        let visiting = BTreeSet::from_iter(self.by_peer().filter(|it| it.0.is_visitor()).map(|it| it.1.peer()));
+        if self.others.keys().filter(|it| !it.is_visitor()).count() > FEW {
+            self.others.retain(|&peer, it| peer.is_visitor() || stays(peer, it) || visiting.contains(&peer));
             self.others.shrink_to_fit();
         }
     }

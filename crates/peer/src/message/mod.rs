@@ -17,6 +17,7 @@ mod moderation;
 mod names;
 mod order;
 mod overview;
+mod parties;
 mod poll;
 mod request;
 mod route;
@@ -48,14 +49,14 @@ pub(crate) use self::names::kinds;
 pub(crate) use self::order::OrderTalk;
 pub(crate) use self::overview::{OverviewTalk, Walk};
 pub(crate) use self::poll::{Known, PollTalk};
-pub(crate) use self::request::{CellMessage, CellRequest, Certified, Entrance, WATCH_LEASE};
+pub(crate) use self::request::{CellMessage, CellRequest, Certified, Entrance, PlayerAt, WATCH_LEASE};
 pub(crate) use self::route::{Assertion, Footing, Hint, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
 pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) use self::vetting::VettingTalk;
-pub(crate) use self::word::{Code, CodedWord, JointWord, KeyTag, Said, WordTalk};
+pub(crate) use self::word::{Code, CodedWord, JointWord, KeyTag, Listener, Said, WordTalk};
 pub(crate) use crate::cell::{BanPage, Expulsion, KeyPrefix, Ruling};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

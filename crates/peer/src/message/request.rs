@@ -85,7 +85,7 @@ pub(crate) enum CellRequest {
     Relayed {
         from: CellId,
         hint: Hint,
-        player: Contact,
+        traveller: PlayerAt,
         id: ActionId,
     },
     Moderation(Tag, ModerationRequest),
@@ -149,11 +149,29 @@ pub(crate) struct Entrance {
     pub needs_view: bool,
 }
 
+/// A player, and the peer through which it plays.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PlayerAt {
+    pub peer: Contact,
+    /// Only if it is not that peer's id.
+    player: Option<PlayerId>,
+}
+
+impl PlayerAt {
+    pub fn new(player: PlayerId, peer: Contact) -> Self {
+        Self { peer, player: Some(player).filter(|&it| it != peer.id) }
+    }
+
+    pub fn player(self) -> PlayerId {
+        self.player.unwrap_or(self.peer.id)
+    }
+}
+
 /// Between cells. Each may be repeated at any time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CellMessage {
     Offer {
-        player: Contact,
+        traveller: PlayerAt,
         id: ActionId,
         vitals: Vitals,
         /// Those that the avatar is under.

@@ -16,17 +16,30 @@ pub(crate) enum WordTalk {
     /// The same from a player who is told that an action is saved, and will get no event that shows it.
     WantedOutcome(RequestKey),
     /// From the coordinator to a voter: give your word again, and to this watcher too.
-    AskEvents(Option<PlayerId>),
+    AskEvents(Option<Listener>),
     /// The same: what came of this request?
     AskOutcome(PlayerId, RequestKey),
-    /// The answer. Its code is of the request and the outcome.
-    Outcome(PlayerId, RequestKey, Code),
+    /// The answer, for the player's peer. Its code is of the request and the outcome.
+    Outcome(PeerId, RequestKey, Code),
     /// From the coordinator to the player: this voter has answered so.
     PassedOutcome(PeerId, RequestKey, Code),
     /// From a voter to its coordinator: my log gives these answers (`coordinator/answers.rs`).
     Answers(Vec<AnswerDigest>),
     /// From a parent to a child, beside a batch, with the index of the coordinator's configuration.
     Joint(Index, JointWord),
+}
+
+/// Whom a code is for. A visitor's peer has only the lent key to check it with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Listener {
+    pub player: PlayerId,
+    pub lent_key: Option<PeerId>,
+}
+
+impl Listener {
+    pub fn machine(self) -> PeerId {
+        self.player.machine(self.lent_key)
+    }
 }
 
 /// A majority's word on one batch.

@@ -26,9 +26,7 @@ impl Net {
     }
 
     fn with_the_unlisted(&self, mut listed: Vec<Contact>) -> Vec<Contact> {
-        let stays = |&peer: &PeerId| {
-            self.is_responsive(peer) && !self.links.state(peer).1.is_leaving() && self.links.lent_key(peer).is_none()
-        };
+        let stays = |&peer: &PeerId| self.is_responsive(peer) && !self.links.state(peer).1.is_leaving();
         let met = self.lineages.known().take_while(|_| self.overlay.len() < SMALL_WORLD).map(Lineage::peer);
         let met = met.filter(stays).filter(|&it| self.lineages.is_admitted(it)).filter_map(|it| self.links.contact(it));
         let mut seen = Set::from_iter(listed.iter().chain([&self.me]).map(|it| it.id));

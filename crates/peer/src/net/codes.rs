@@ -6,8 +6,7 @@ use serde::Serialize;
 use wire::{CellId, Map, PairKey, PeerId, encode};
 
 use super::Net;
-use crate::cell::Login;
-use crate::message::Code;
+use crate::message::{Code, Listener};
 
 /// Several times the players of the cells in which one peer votes. A key takes as long to derive as a signature to check.
 const MAX_KEYS: usize = 256;
@@ -16,16 +15,14 @@ const MAX_KEYS: usize = 256;
 pub(crate) struct PairKeys(Map<PeerId, Option<PairKey>>);
 
 impl Net {
-    /// By which `player` can tell that this peer has said that of `cell`. A visitor's door has only the key of its `login`.
-    pub fn code_for(
-        &mut self,
-        player: PeerId,
-        login: Option<Login>,
-        cell: CellId,
-        said: &impl Serialize,
-    ) -> Option<Code> {
-        let key = login.map_or_else(|| self.links.lent_key(player), |login| login.lent);
-        self.code(key.unwrap_or(player), self.me.id, cell, said)
+    /// By which `listener` can tell that this peer has said that of `cell`.
+    pub fn code_for(&mut self, listener: Listener, cell: CellId, said: &impl Serialize) -> Option<Code> {
+        self.code(listener.lent_key.unwrap_or(listener.player), self.me.id, cell, said)
+    }
+
+    /// A peer that has been heard.
+    pub fn listener_at(&self, peer: PeerId) -> Listener {
+        Listener { player: self.player_at(peer), lent_key: self.links.visitor(peer).map(|it| it.lent_key) }
     }
 
     pub fn is_code_of(&mut self, voter: PeerId, cell: CellId, said: &impl Serialize, code: Code) -> bool {

@@ -12,6 +12,7 @@ mod distrust;
 mod domains;
 mod goodbye;
 mod orders;
+mod players;
 mod processor;
 mod providers;
 mod rehearsal;

@@ -102,7 +102,7 @@ impl Net {
 
     /// One that has shown its lineage, and to which a connection is open anyway.
     pub fn any_warm_acquaintance(&mut self) -> Option<Contact> {
-        let known = self.lineages.known().map(|lineage| lineage.peer());
+        let known = self.lineages.by_peer().map(|(peer, _)| peer);
         let warm: Vec<_> = known.filter(|&peer| self.links.is_warm(self.now, peer)).collect();
         self.rng.choice(warm).and_then(|peer| self.links.contact(peer))
     }

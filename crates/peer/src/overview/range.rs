@@ -61,7 +61,7 @@ fn familiar_depth(net: &Net) -> u8 {
 /// Those that need no handshake come last, and this peer last of all.
 fn known_peers(net: &Net) -> Vec<(Key, Contact)> {
     let is_warm = |peer| net.links.is_warm(net.now, peer) && net.standing(peer) == group::Standing::Up;
-    let acquainted = net.lineages.known().map(|lineage| lineage.peer()).chain(net.links.partners().map(|it| it.id));
+    let acquainted = net.lineages.by_peer().map(|(peer, _)| peer).chain(net.links.partners().map(|it| it.id));
     let warm = acquainted.filter(|&peer| is_warm(peer) && !net.lineages.is_expelled(peer));
     let table = net.overlay.contacts().into_iter().take(net.overlay.len());
     let mut known =

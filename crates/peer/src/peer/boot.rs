@@ -43,7 +43,8 @@ impl Peer {
     ) -> Result<Self, Unreadable> {
         let Boot { game, identity, world, addr, name, origin, date, entropy, records, chunks, guard, planted } = boot;
         let mut secrets = Secrets::from_seed(&entropy.to_le_bytes());
-        let (mut rng, me) = (secrets.public_rng(), Contact::new(identity.id(), addr));
+        let (mut rng, me) = (secrets.public_rng(), Contact::new(identity.machine(), addr));
+        let key = identity.id();
         let (cells, own) = records.split_at(records.partition_point(|(key, _)| key.shelf < PEER_SHELF));
         let record = |record: Record| record.each_in(own).next();
 
@@ -64,7 +65,8 @@ impl Peer {
         let names = record(Record::HostNames).and_then(|names| decode::<Vec<NamedPeer>>(names).ok());
         let names = names.into_iter().flatten().chain(invite.iter().flat_map(|invite| invite.names.clone()));
         let host_names = HostNames::new(me.id, names);
-        let Authority { orders, lineages } = Authority::load(&world, me.id, own);
+        let Authority { orders, mut lineages } = Authority::load(&world, key, own);
+        lineages.as_visitor = Some(me.id).filter(|it| it.is_visitor());
         let mut net = Net {
             now,
             booted: now,
@@ -146,7 +148,7 @@ impl Peer {
         // Every replica's doubt of its disk must be in the first batch, whose mark will vouch for the disk.
         host.drive(&mut env);
         let remembered = record(Record::Whereabouts).and_then(|whereabouts| decode(whereabouts).ok());
-        let friends = Friends::load(record(Record::Friends), me.id, &name);
+        let friends = Friends::load(record(Record::Friends), key, &name);
         let applicant = invite.filter(|_| !env.net.lineages.is_admitted(me.id));
         let applicant = applicant.and_then(|invite| Applicant::new(&env.net, invite, &name)).map(Box::new);
         if applicant.is_some() && !env.net.has_returned {

@@ -26,7 +26,7 @@ const INVITE_NAMES: usize = 2;
 
 impl Peer {
     pub(super) fn greet(&mut self, client: ClientId) {
-        let (world, player) = (self.env.net.world, self.env.net.me.id);
+        let (world, player) = (self.env.net.world, self.env.net.player());
         let world = WorldInfo {
             id: world.id(),
             seed: world.seed,
@@ -172,7 +172,7 @@ impl Peer {
 
     fn read_mailbox(&mut self, client: ClientId, tag: protocol::Tag, reading: Reading) {
         let net = &mut self.env.net;
-        self.inquiries.begin(net, client, tag, tree::home_of(&net.world, net.me.id), Subject::StaleRead(reading))
+        self.inquiries.begin(net, client, tag, tree::home_of(&net.world, net.player()), Subject::StaleRead(reading))
     }
 
     pub(super) fn invite_with(&self, code: Code, permit: Permit) -> Invite {
@@ -238,7 +238,7 @@ impl Peer {
         let alarms = self.env.alarms.iter().cloned().chain(bereft).collect();
         let is_up = |peer| net.links.heard_at(peer) >= Some(self.caught_up_at) && net.standing(peer) == Standing::Up;
         Status {
-            peer: net.me.id,
+            peer: net.player(),
             world: net.world.id(),
             admission: self.admission(),
             lineage: self.ancestry(),

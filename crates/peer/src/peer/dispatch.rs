@@ -5,7 +5,6 @@ use link::{Condition, Health};
 use wire::{Blob, CellId, Contact, NamedPeer};
 
 use super::Peer;
-use super::visitor::may_come_from_a_door;
 use crate::cell::tree::ROOT;
 use crate::feed::WithReceipt;
 use crate::message::{
@@ -63,8 +62,7 @@ impl Peer {
                 }
                 link::Output::Message { from, head, body } => {
                     match admission::read(&mut self.env, &self.host, from, &head) {
-                        Some(message)
-                            if self.env.net.links.lent_key(from.id).is_some() && !may_come_from_a_door(&message) => {}
+                        Some(message) if from.id.is_visitor() && !message.may_come_from_a_visitor() => {}
                         // Its answer is no longer than itself, so it takes no allowance. Every new acquaintance sends one.
                         Some(Message::Order(OrderTalk::Rank(rank))) if rank >= self.env.net.orders.rank() => {
                             self.dispatch(from, Message::Order(OrderTalk::Rank(rank)), body)

@@ -47,7 +47,7 @@ impl Peer {
         // Only a guest of ours seeks our home. Among a few, all sessions are open anyway.
         let is_guest = sought == Some(tree::home_of(&net.world, net.me.id));
         if is_guest && is_told && in_sight.is_some() && !routes.is_in_a_crowd() && !net.is_small_world() {
-            routes.request(net, cell, CellRequest::Invited(tree::home_of(&net.world, newcomer.id)));
+            routes.request(net, cell, CellRequest::Invited(tree::home_of(&net.world, net.player_at(newcomer.id))));
         }
         // With a whole routing table it is found a hop sooner than the newcomer can.
         if let Some(cell) = sought

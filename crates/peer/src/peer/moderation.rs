@@ -1,7 +1,7 @@
 //! A client's requests about bans, and what news of a ban means for the rest of the peer.
 
 use protocol::{Admission, Ban, BanList, Moderation, Reply, Tag};
-use wire::{Contact, Lineage, PeerId};
+use wire::{Contact, PeerId};
 
 use super::signing::Change;
 use super::staff::StaffChange;
@@ -42,7 +42,8 @@ impl Peer {
         for (key, record) in net.lineages.bans.take_records() {
             self.env.disk.edit(Edit::Put(key, record));
         }
-        let banned = net.lineages.known().filter(|it| net.lineages.bans.ban_of(it).is_some()).map(Lineage::peer);
+        let banned =
+            net.lineages.by_peer().filter(|(_, it)| net.lineages.bans.ban_of(it).is_some()).map(|(peer, _)| peer);
         for peer in Vec::from_iter(banned) {
             admission::shut_out(net, peer);
             self.host.on_peer(peer, false);
@@ -100,7 +101,7 @@ impl Peer {
         let bans = &mut self.env.net.lineages.bans;
         if !is_muted {
             bans.muted.remove(&player);
-        } else if player == self.env.net.me.id {
+        } else if player == self.env.net.identity.id() {
             return Err("that is your own key".into());
         } else if bans.muted.len() >= MAX_MUTED {
             return Err(format!("you can mute at most {MAX_MUTED} players. Unmute one first"));

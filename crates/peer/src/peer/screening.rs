@@ -30,7 +30,7 @@ impl Peer {
             self.approval_request = ApprovalRequest::default();
             return;
         }
-        let (me, env, request) = (self.friends.get(me), &mut self.env, &mut self.approval_request);
+        let (me, env, request) = (self.friends.get(self.env.net.player()), &mut self.env, &mut self.approval_request);
         let Some(cell) = env.net.inbox_cell() else { return };
         if now >= request.ask_at {
             env.request(cell, CellRequest::AskApproval(me.name.unwrap_or_default()));
@@ -62,8 +62,8 @@ impl Peer {
         }
     }
 
-    pub(super) fn is_barred(&self, player: PeerId, action: &[u8]) -> bool {
-        self.env.net.lineages.screening_of(player) == Screening::Probation && !self.env.game.is_harmless(action)
+    pub(super) fn is_barred(&self, peer: PeerId, action: &[u8]) -> bool {
+        self.env.net.lineages.screening_of(peer) == Screening::Probation && !self.env.game.is_harmless(action)
     }
 
     /// A player's own peer refuses such an action. So its sender has altered code, or an approval that is not known
@@ -83,7 +83,7 @@ impl Peer {
         };
         let net = &mut self.env.net;
         if is_barred && from.id != net.me.id && net.lineages.should_ask(net.now, from.id) {
-            net.send(&from, Message::Bans(BanTalk::IsApproved(from.id)));
+            net.send(&from, Message::Bans(BanTalk::IsApproved(net.player_at(from.id))));
         }
         is_barred
     }

@@ -16,11 +16,12 @@ impl Peer {
         match talk {
             AdmissionTalk::Who => self.gate.on_asked(net, from),
             AdmissionTalk::Lineage(chain, digest) => {
-                let Some(lineage) = chain.verify(&net.world).filter(|it| it.peer() == from.id) else { return };
+                let is_its_own = |it: &Lineage| it.peer() == net.player_at(from.id);
+                let Some(lineage) = chain.verify(&net.world).filter(is_its_own) else { return };
                 let is_news = net.lineages.of(from.id) != Some(&lineage);
-                net.lineages.note(lineage);
+                net.lineages.note_from(from.id, lineage);
                 net.tell_rank(&from);
-                self.requests.on_lineage(net.now, from.id);
+                self.requests.on_lineage(net.now, net.player_at(from.id));
                 self.on_digest(from, digest);
                 self.on_standing_shown(from, is_news);
             }
@@ -38,17 +39,16 @@ impl Peer {
     pub(super) fn on_standing_shown(&mut self, from: Contact, is_news: bool) {
         let net = &mut self.env.net;
         match net.lineages.is_admitted(from.id) {
-            true if net.links.state(from.id).1.is_leaving() => {}
-            true if net.links.lent_key(from.id).is_some() => net.overlay.remove(from.id),
+            true if net.links.state(from.id).1.is_leaving() || from.id.is_visitor() => {}
             true => net.overlay.heard(net.now, from),
             false => admission::shut_out(net, from.id),
         }
         if net.lineages.is_admitted(from.id) {
-            net.links.set_admitted(from.id, net.links.lent_key(from.id).is_none());
+            net.links.set_admitted(from.id, !from.id.is_visitor());
             self.doors.greet(net, &from);
             self.env.routes.on_admitted(net, from.id);
         } else if net.lineage(from.id).is_some_and(|it| net.lineages.is_kept_waiting(it)) {
-            net.send(&from, Message::Bans(BanTalk::IsApproved(from.id)));
+            net.send(&from, Message::Bans(BanTalk::IsApproved(net.player_at(from.id))));
         }
         is_news.then(|| admission::offer_bans(net, &from));
         is_news.then(|| self.host.on_peer(from.id, false));

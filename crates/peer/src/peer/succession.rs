@@ -23,7 +23,7 @@ impl Peer {
     pub(super) fn is_concerned_by(&self, message: &Message) -> bool {
         use Message::{Admission, Bans, Chunk, Copies, Friends, Order, Overlay, Route, Successor};
         if self.visitor.is_some() {
-            return super::visitor::concerns_a_visitor(message);
+            return message.concerns_a_visitor();
         }
         !self.only_collects
             // By these it finds out whether the world still runs.

@@ -14,7 +14,7 @@ use super::Peer;
 use crate::cell::{Mail, Matter, Whereabouts};
 use crate::disk::Record;
 use crate::lineages::Bans;
-use crate::message::{Hint, Message, Needs, RouteTalk};
+use crate::message::Hint;
 use crate::sizes::GROUP_SIZE;
 use crate::{ClientId, Key};
 
@@ -67,22 +67,6 @@ pub fn visitors_records(memory: &[u8]) -> Vec<(Key, Bytes)> {
 pub fn visitors_memory(lineage: &wire::Lineage) -> Bytes {
     let muted = Bans::default().record_of_muted();
     encode(&Memory { chain: Some(lineage.chain()), whereabouts: None, muted, route: None })
-}
-
-/// Whether it has nothing to do with hosting.
-pub(super) fn concerns_a_visitor(message: &Message) -> bool {
-    use Message::{Append, Bundle, Compare, Copies, Deposit, Doors, Friends, Group, Offer, Seat, Signing, Vetting};
-    !matches!(message, Seat(..) | Offer(..) | Group(..) | Append(..) | Signing(..) | Vetting(..) | Compare(..))
-        && !matches!(message, Deposit { .. } | Friends { .. } | Copies(_) | Doors(_) | Bundle(_))
-}
-
-/// The visitor's key may have seats, through an installed peer. A loan gives a door no say in those.
-pub(super) fn may_come_from_a_door(message: &Message) -> bool {
-    concerns_a_visitor(message)
-        && message.needs() != Needs::Seat
-        && message.speaks_for().is_none()
-        && !matches!(message, Message::Route(_, RouteTalk::Here(_) | RouteTalk::Checked(..)))
-        && !matches!(message, Message::Overlay(overlay::Message::Answer { value: Some(_), .. }))
 }
 
 impl Peer {

@@ -122,6 +122,6 @@ impl Player {
 
     /// What others see the avatar as, while it is in sight.
     pub fn name(&self, env: &Env) -> Option<String> {
-        env.feeds.replicated_view(self.cell()?)?.view.name(env.net.me.id)
+        env.feeds.replicated_view(self.cell()?)?.view.name(env.net.player())
     }
 }

@@ -58,7 +58,7 @@ impl Beginning {
         });
         Self {
             start: Start { name, cell, beside: inviter.map(|it| it.id) },
-            home: tree::home_of(&net.world, net.me.id),
+            home: tree::home_of(&net.world, net.player()),
             stage,
             admission: Admission::Admitted,
             is_new: is_new && inviter.is_some(),

@@ -78,7 +78,7 @@ impl Visit {
             let (mut own, mut departure) = (Vec::new(), None);
             for (index, committed) in events.iter().enumerate() {
                 self.version = committed.version;
-                match game.follow(net.me.id, &mut self.private, committed.tick, &committed.event) {
+                match game.follow(net.player(), &mut self.private, committed.tick, &committed.event) {
                     Concern::None => {}
                     Concern::Acted => own.push(committed),
                     Concern::Present(present) => (self.present, self.doubt) = (present, Some(committed.version)),

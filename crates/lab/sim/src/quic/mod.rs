@@ -141,13 +141,15 @@ impl Modelled {
             (Stage::Dialling { peer, hello }, Some(Frame::Retry(token))) if hello.token.is_none() => {
                 (Stage::Dialling { peer, hello: Hello { token: Some(token), ..hello } }, None)
             }
-            (Stage::Dialling { peer, .. }, Some(Frame::Welcome(from))) if from != peer => {
+            (Stage::Dialling { peer, .. }, Some(Frame::Welcome(key)))
+                if key.machine(loan_in(packet).map(|it| it.key)) != peer =>
+            {
                 self.outcome = Some(Event::Failed(Failure::Other("another peer has answered".into())));
                 return false;
             }
-            (Stage::Dialling { peer, .. }, Some(Frame::Welcome(_))) => {
+            (Stage::Dialling { .. }, Some(Frame::Welcome(key))) => {
                 self.loans.0[1] = loan_in(packet);
-                (Stage::Finishing, Some(peer))
+                (Stage::Finishing, Some(key))
             }
             (Stage::Answering { peer, .. }, Some(Frame::Finished(_))) => (Stage::Open, Some(peer)),
             (Stage::Finishing, _) if !packet.is_handshake => (Stage::Open, None),

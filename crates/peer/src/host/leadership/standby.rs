@@ -128,7 +128,7 @@ impl Standby {
                 self.mind_processor(net, group, true);
             }
             self.dialled.clear();
-            self.round = state.present().map(|player| player.id).collect();
+            self.round = state.game.present().collect();
             self.stride = crowd.div_ceil(ROUND.div_duration_f32(STEP) as usize);
         }
         let due = self.round.split_off(self.round.len().saturating_sub(steps * self.stride));

@@ -520,6 +520,7 @@ impl Recruiter {
     pub fn is_eligible(&self, net: &Net, group: &Group, contact: Contact) -> bool {
         let recruits = self.recruits.iter().map(|recruit| recruit.contact);
         self.is_outsider(group, contact.id)
+            && !contact.id.is_visitor()
             && !net.is_unfit(contact.id)
             && housemates::can_be_seated(net, group, contact, recruits)
     }

@@ -15,7 +15,9 @@ impl Replica {
         }
         // One that is left behind would deny the truth for ever.
         let may_deny = group.coordinator().is_some() && !env.net.hint_of(group).is_stranded();
-        if let Some(holds) = self.bears_out(env, player.id, *assertion).filter(|&holds| holds || may_deny) {
+        if let Some(holds) =
+            self.bears_out(env, env.net.player_at(player.id), *assertion).filter(|&holds| holds || may_deny)
+        {
             env.net.send(&player, Message::Route(self.cell, RouteTalk::Checked(assertion, holds)));
         }
     }

@@ -17,32 +17,32 @@ const CROWDED_GAP: Duration = Duration::from_secs(2);
 
 impl Replica {
     /// Tells a traveller its login. A member without a majority says nothing, since it would not hear of a landing.
-    pub fn show_transit(&mut self, env: &mut Env, player: Contact) {
+    pub fn show_transit(&mut self, env: &mut Env, asker: Contact) {
         if self.group.role() == Role::Unconfirmed || env.net.hint_of(&self.group).is_stranded() {
             return;
         }
-        let cell = self.cell;
+        let (cell, player) = (self.cell, env.net.player_at(asker.id));
         let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
-        if let Some((to, it)) = state.border.outbound.values().rfind(|(_, it)| it.player == player.id) {
+        if let Some((to, it)) = state.border.outbound.values().rfind(|(_, it)| it.player == player) {
             let bound = Whereabouts { cell: *to, crossings: it.session.crossings };
-            env.net.answer(&player, cell, Answer::InTransit(bound, it.session.login));
+            env.net.answer(&asker, cell, Answer::InTransit(bound, it.session.login));
         }
     }
 
     /// Shows a player the last committed state, whether or not the group has a majority.
     /// With a tag, the player asks as a stranger.
-    pub fn stale_read(&mut self, env: &mut Env, player: Contact, afar: Option<protocol::Tag>) {
-        self.contain(env, |replica, env| replica.show_committed(env, player, afar));
+    pub fn stale_read(&mut self, env: &mut Env, asker: Contact, afar: Option<protocol::Tag>) {
+        self.contain(env, |replica, env| replica.show_committed(env, asker, afar));
     }
 
-    fn show_committed(&mut self, env: &mut Env, player: Contact, afar: Option<protocol::Tag>) {
+    fn show_committed(&mut self, env: &mut Env, asker: Contact, afar: Option<protocol::Tag>) {
         if self.group.role() == Role::Unconfirmed {
             return;
         }
         let (hint, cell) = (env.net.hint_of(&self.group), self.cell);
         let is_crowded = self.is_crowded(&env.net);
         let Some(Awake { state, active, stale_read_at, .. }) = self.rouse(env, self.group.applied()) else { return };
-        if afar.is_none() && is_crowded && env.net.now - *active < CROWDED_GAP && player.id != env.net.me.id {
+        if afar.is_none() && is_crowded && env.net.now - *active < CROWDED_GAP && asker.id != env.net.me.id {
             if env.net.now < *stale_read_at {
                 return;
             }
@@ -61,32 +61,33 @@ impl Replica {
             attachment: Default::default(),
             last_action,
         };
-        let game = state.game.cell();
+        let (game, player) = (state.game.cell(), env.net.player_at(asker.id));
         let answer = match afar {
-            Some(tag) => game.glimpse(player.id).map(|seen| {
-                let hashes = state.hashes_beyond(player.id, &seen.1);
+            Some(tag) => game.glimpse(player).map(|seen| {
+                let hashes = state.hashes_beyond(player, &seen.1);
                 Answer::Afar(tag, state.proposals, scene(seen, Default::default()).into(), hashes)
             }),
-            None => state.session(player.id).map(|(_, session)| Answer::StaleRead {
+            None => state.session(player).map(|(_, session)| Answer::StaleRead {
                 crossings: session.crossings,
-                scene: scene((game.view(), game.private(player.id)), session.last_action()).into(),
+                scene: scene((game.view(), game.private(player)), session.last_action()).into(),
                 login: session.login,
             }),
         };
-        answer.into_iter().for_each(|answer| env.net.answer(&player, cell, answer));
+        answer.into_iter().for_each(|answer| env.net.answer(&asker, cell, answer));
     }
 
     /// A home without a coordinator still says where it last knew the avatar to be. The player follows only a later lead
     /// than its own. Any cell also says where the avatar may have gone from it, since it may have frozen before it told the home.
-    pub fn give_stale_lead(&mut self, env: &mut Env, player: Contact) {
+    pub fn give_stale_lead(&mut self, env: &mut Env, asker: Contact) {
         let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
-        let (lead, token) = (state.lead_to(player.id), state.session(player.id).map(|(token, _)| token));
+        let player = env.net.player_at(asker.id);
+        let (lead, token) = (state.lead_to(player), state.session(player).map(|(token, _)| token));
         let hint = |env: &Env, cell| env.routes.hint(cell).cloned().unwrap_or_default();
-        if let Some(lead) = lead.filter(|_| tree::home_of(&env.net.world, player.id) == self.cell) {
-            env.net.answer(&player, self.cell, Answer::Elsewhere(Some((lead, hint(env, lead.cell)))));
+        if let Some(lead) = lead.filter(|_| tree::home_of(&env.net.world, player) == self.cell) {
+            env.net.answer(&asker, self.cell, Answer::Elsewhere(Some((lead, hint(env, lead.cell)))));
         }
-        if let Some(to) = token.map_or(lead, |token| self.logged_departure(env, player.id, token)) {
-            env.net.answer(&player, self.cell, Answer::MayHaveGone(to.cell, hint(env, to.cell)));
+        if let Some(to) = token.map_or(lead, |token| self.logged_departure(env, player, token)) {
+            env.net.answer(&asker, self.cell, Answer::MayHaveGone(to.cell, hint(env, to.cell)));
         }
     }
 

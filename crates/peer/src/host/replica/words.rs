@@ -7,7 +7,7 @@ use wire::{Contact, Epoch, Index, PlayerId};
 use super::Replica;
 use crate::cell::{Events, RequestKey, State, may_bring_players};
 use crate::env::Env;
-use crate::message::{FeedTalk, KeyTag, Message, Said, WordTalk};
+use crate::message::{FeedTalk, KeyTag, Listener, Message, Said, WordTalk};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -107,33 +107,32 @@ impl Replica {
     }
 
     /// On these `events`, or else on the latest. A crowd's players get no codes, since only its root waits for words.
-    fn word_on(&mut self, env: &mut Env, events: Option<Events>, asker: Option<PlayerId>) -> Option<WordTalk> {
+    fn word_on(&mut self, env: &mut Env, events: Option<Events>, asker: Option<Listener>) -> Option<WordTalk> {
         let (cell, coordinator) = (self.cell, self.group.coordinator().map(|it| it.id));
         let is_crowd = self.crowd() >= CROWD;
         let state = self.logged_state(env)?;
-        let mut players = Vec::from_iter(asker);
+        let mut listeners = Vec::from_iter(asker);
         if !is_crowd {
-            players.extend(state.border.outbound.values().rev().take(MAX_DEPARTED).map(|(_, it)| it.player));
-            players.extend(state.game.present().take(CROWD));
+            let departed = state.border.outbound.values().rev().take(MAX_DEPARTED).map(|(_, it)| it.player);
+            listeners.extend(departed.chain(state.game.present().take(CROWD)).map(|it| listener_of(state, it)));
         }
-        players.retain(|&player| Some(player) != coordinator);
-        players.sort_unstable();
-        players.dedup();
+        listeners.retain(|it| Some(it.machine()) != coordinator);
+        listeners.sort_unstable();
+        listeners.dedup();
         let events = events.unwrap_or(state.events());
-        let login_of = |player| state.last_session(player).map(|it| it.login);
-        let code_for = |player| Some((KeyTag::of(player), env.net.code_for(player, login_of(player), cell, &events)?));
-        Some(WordTalk::Events(events, players.into_iter().filter_map(code_for).collect()))
+        let code_for = |it: Listener| Some((KeyTag::of(it.machine()), env.net.code_for(it, cell, &events)?));
+        Some(WordTalk::Events(events, listeners.into_iter().filter_map(code_for).collect()))
     }
 
     /// Returns whether our log has the action as saved.
     fn tell_outcome(&mut self, env: &mut Env, coordinator: &Contact, player: PlayerId, key: RequestKey) -> bool {
         let Some(state) = self.logged_state(env) else { return false };
-        let (outcome, login) = (state.outcome_of(player, key), state.last_session(player).map(|it| it.login));
+        let (outcome, listener) = (state.outcome_of(player, key), listener_of(state, player));
         let saved = outcome.filter(|it| matches!(it, Outcome::Saved { .. }));
-        let Some(code) = saved.and_then(|saved| env.net.code_for(player, login, self.cell, &(key, saved))) else {
+        let Some(code) = saved.and_then(|saved| env.net.code_for(listener, self.cell, &(key, saved))) else {
             return false;
         };
-        self.send_word(&mut env.net, coordinator, WordTalk::Outcome(player, key, code));
+        self.send_word(&mut env.net, coordinator, WordTalk::Outcome(listener.machine(), key, code));
         true
     }
 
@@ -145,8 +144,9 @@ impl Replica {
         match talk {
             WordTalk::WantedOutcome(key) if self.is_coordinating_awake() => {
                 self.coordinate(env, |coordinator, desk| {
-                    if let Some(outcome) = desk.state.outcome_of(from.id, key) {
-                        coordinator.have_borne_out(desk, from.id, key, outcome);
+                    let player = desk.env.net.player_at(from.id);
+                    if let Some(outcome) = desk.state.outcome_of(player, key) {
+                        coordinator.have_borne_out(desk, player, key, outcome);
                     }
                 });
             }
@@ -182,4 +182,8 @@ impl Replica {
             WordTalk::Passed(..) | WordTalk::Joint(..) | WordTalk::Wanted | WordTalk::PassedOutcome(..) => {}
         }
     }
+}
+
+fn listener_of(state: &State, player: PlayerId) -> Listener {
+    Listener { player, lent_key: state.last_session(player).and_then(|it| it.login.lent) }
 }
