@@ -235,8 +235,11 @@ impl Group {
     pub fn on_later_entry(&mut self, now: Time) -> bool {
         let is_catching_up = matches!(&self.phase, Phase::Unconfirmed(it) if it.mark.is_some() && !it.needs_poll);
         let has_yet_to_hear = self.awaits_poll || is_catching_up;
-        let is_old = self.own_end().is_some()
-            || self.configs().iter().all(|it| it.depends_on(self.me) && !(it.unsettled && has_yet_to_hear));
+        // A demoted third may not know that it is, and go on with the other at any time.
+        let may_be_passed =
+            |config: &Configuration| config.unsettled && (has_yet_to_hear || config.demoted().is_some());
+        let is_old =
+            self.own_end().is_some() || self.configs().iter().all(|it| it.depends_on(self.me) && !may_be_passed(it));
         if !is_old && self.awaits_poll && self.doubt().is_none() {
             self.catch_up(now);
         }

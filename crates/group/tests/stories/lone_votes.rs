@@ -11,10 +11,12 @@ fn an_old_disk_does_not_go_on_alone_by_its_own_lost_demotion_of_the_other() {
     let mut crew = Crew::of("AB");
     let backup = crew.backup('A');
     crew.log('A', Change::Demote(seat('B')));
+    crew.hold(|letter| letter.to == 'B');
     crew.until("A votes alone", |crew| crew.voters('A') == "A");
     crew.crash("B");
     crew.save("A", "saved alone");
     crew.crash("A");
+    crew.release();
     crew.reboot("B");
     crew.restore('A', backup);
     crew.run_for(Duration::from_secs(20));
@@ -43,16 +45,23 @@ fn nothing_that_was_saved_is_dropped_with_a_demotion_that_the_others_old_disk_la
         crew.rest();
         let backup = crew.backup('B');
         crew.log('A', Change::Demote(seat('B')));
-        crew.propose('A', "just behind it");
-        crew.run_for(Duration::from_micros(micros));
-        let has_it = |name| crew.group(name).entries().any(|it| format!("{it:?}").contains("just behind it"));
+        let end = crew.now + Duration::from_micros(micros);
+        while crew.propose('A', "just behind it").is_none() && crew.now < end {
+            crew.run_for(Duration::from_micros(100));
+        }
+        crew.run_for(end - crew.now);
+        let has_it =
+            |crew: &Crew, name| crew.group(name).entries().any(|it| format!("{it:?}").contains("just behind it"));
         // A watcher needs no more than both voters' receipts.
-        let is_saved = "AB".chars().all(|name| has_it(name) && crew.homes[&name].writing.is_empty());
+        let is_saved = "AB".chars().all(|name| has_it(&crew, name) && crew.homes[&name].writing.is_empty());
+        let is_saved = is_saved || crew.is_saved("just behind it");
         crew.crash("AB");
+        // A may have applied the demotion without saying so to anybody.
+        crew.deceived = true;
         crew.restore('B', backup);
         crew.reboot("A");
         crew.save("AB", "after");
-        assert!(!is_saved || crew.is_saved("just behind it"), "after {micros} us");
+        assert!(!is_saved || has_it(&crew, 'A'), "after {micros} us");
     }
 }
 
@@ -70,8 +79,9 @@ fn whoever_tells_a_lone_voter_of_a_later_incarnation_that_was_confirmed_has_obje
         crew.rest();
     }
     crew.crash("A");
-    crew.home('A').polls_by_hand = true;
-    crew.restore('A', backup);
+    let home = crew.home('A');
+    (home.disk, home.polls_by_hand) = (backup, true);
+    crew.reboot("A");
     crew.until("it is contested", |crew| crew.group('A').doubt() == Some(Doubt::Contested));
     let objection = Refutation::Incarnation(Some(contact('B').id));
     assert_eq!(crew.with_group('A', |group| group.take_refutations()), [objection]);

@@ -54,10 +54,9 @@ fn a_new_pair_that_has_rebooted_goes_on_without_its_third_voter() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 1070")]
 fn so_it_does_though_another_cell_has_gone_on_during_its_poll() {
     let mut crew = pair_without_its_third(a_slow_poll_calls_the_current_disk_old());
-    assert!(goes_on(&mut crew), "known issue 1070: a current disk is contested, and both voters wait");
+    assert!(goes_on(&mut crew), "a current disk is contested, and both voters wait");
 }
 
 #[test]

@@ -66,8 +66,8 @@ pub(crate) struct Host {
     deposits: Deposits,
     allowance: Allowance,
     polling: Polling,
-    /// Some who know better may be unable to be called, and have yet to be given time to call.
-    expects_callers: bool,
+    /// While this is a rebooted door, whose callers have yet to be given their time: the other doors that they try.
+    callers_doors: Option<Vec<PeerId>>,
     verdict: Verdict,
     former: FormerCells,
     dirty: Vec<CellId>,

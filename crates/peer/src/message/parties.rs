@@ -2,7 +2,7 @@
 //!
 //! It hosts nothing, and a loan gives a door no say in the seats, invites or office that the visitor's key may have.
 
-use super::{CellRequest, FeedTalk, Message, RouteTalk, WordTalk};
+use super::{CellRequest, FeedTalk, Message, RouteTalk, SerialTalk, WordTalk};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Parties {
@@ -31,7 +31,8 @@ impl Message {
             Self::Group(..) | Self::Append(..) | Self::Signing(..) | Self::Vetting(..) | Self::Bundle(_) => Hosts,
             Self::Seat(..) | Self::Offer(..) | Self::Compare(..) | Self::Deposit { .. } | Self::Copies(_) => Hosts,
             Self::Poll(..) | Self::Friends { .. } | Self::Doors(_) => Hosts,
-            Self::Answer(..) | Self::HostName(_) => FromAHost,
+            Self::Answer(..) | Self::HostName(_) | Self::Serial(SerialTalk::Tell(_)) => FromAHost,
+            Self::Serial(SerialTalk::Show(_)) => ToAHost,
             Self::Overlay(overlay::Message::Answer { value: Some(_), .. }) => FromAHost,
             Self::Overlay(_) | Self::Chunk(..) | Self::Providers(_) | Self::Overview(_) => Anybody,
             Self::Admission(_) | Self::Bans(_) | Self::Order(_) | Self::Successor(_) => Anybody,

@@ -345,9 +345,15 @@ impl Peer {
                 host.on_poll_answer(env, from.id, nonce, &known)
             }
             Message::Serial(SerialTalk::Tell(serial)) => {
-                self.serials.on_told(&mut env.net, &mut env.disk, from, serial)
+                self.serials.on_told(&mut env.net, &mut env.disk, from, serial);
+                // A visitor's peer dies with its door, and its write costs no sync. The page has this before it is told `saved`.
+                if self.visitor.is_some() && self.player.is_acting() {
+                    self.serials.save(&mut env.disk);
+                }
             }
-            Message::Serial(SerialTalk::Show(serials)) => host.on_serials_shown(env, from.id, &serials),
+            Message::Serial(SerialTalk::Show(serials)) => {
+                host.on_serials_shown(env, env.net.player_at(from.id), &serials)
+            }
             Message::Friends { known, answer } => self.friends.on_told(&mut env.net, from, known, answer),
             Message::Chunk(hash, talk) => {
                 matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));

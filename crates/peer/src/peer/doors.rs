@@ -9,7 +9,8 @@ impl Peer {
     /// Before the first input: this peer's shell takes WebSockets at this address.
     pub fn open_door(&mut self, url: DoorUrl) {
         self.doors.open(&mut self.env.net, url);
-        self.host.expect_callers();
+        let others = self.doors.all(&self.env.net).map(|door| door.peer.id).filter(|&id| id != self.env.net.me.id);
+        self.host.expect_callers(others.collect());
     }
 
     /// Why this door must send its visitors elsewhere, if it must. The words are for them.

@@ -129,6 +129,11 @@ impl OwnSerial {
         self.key.get_or_insert_with(agree).code(&encode(&(net.world.id(), folder, run, began_at, number)))
     }
 
+    /// Whether the folder had a serial when this run began.
+    pub fn had_begun(&self) -> bool {
+        self.began_at > 0
+    }
+
     pub fn has_any_to_tell(&self) -> bool {
         self.written.is_some()
     }

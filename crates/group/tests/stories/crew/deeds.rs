@@ -147,6 +147,10 @@ impl Crew {
         assert!(self.with_group(coordinator, |group| group.change(change)));
         let logged = Payload::Change(Box::new(change));
         self.until("it is logged", |crew| crew.group(coordinator).entries().any(|it| it.payload == logged));
+        // The change that leaves one voter is sent only once it is written.
+        if self.group(coordinator).proposed_configs().iter().map(|it| it.voters().count()).eq([2, 1]) {
+            self.until("it is sent", |crew| !crew.group(coordinator).holds_messages());
+        }
         self.holding = rule;
         self.held.split_off(held).into_iter().for_each(|it| self.post(it.from, it.to, it.message));
     }

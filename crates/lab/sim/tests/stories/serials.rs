@@ -108,7 +108,7 @@ fn so_does_one_who_has_seen_hundreds_of_islands() {
 
 #[test]
 fn so_does_one_without_udp_whenever_his_next_call_falls() {
-    for away in (60_000..72_000).step_by(1_500) {
+    for away in (200_000..214_000).step_by(1_500) {
         let (mut world, bo) = with_bo(4, false);
         let snapshot = saves_after_a_snapshot(&mut world, bo);
         world.roll_back(ADA, snapshot);

@@ -16,7 +16,7 @@
 
 use std::collections::VecDeque;
 
-use group::{Doubt, Era, Group, Position};
+use group::{Act, Doubt, Era, Group, Position};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Index, PeerId, Version, encode};
 
@@ -25,11 +25,15 @@ use crate::disk::Record;
 use crate::env::Env;
 use crate::host::Host;
 use crate::message::{Known, Message, PollTalk};
-use crate::net::Quest;
+use crate::net::{Net, Quest};
 
 /// Those who have not answered in this many rounds of chores are out of reach. That is time for a handshake through a
 /// home router, with several losses. Rounds are counted, and not seconds, because a peer that is paused hears nothing.
 const ROUNDS: u32 = 5;
+/// A rebooted door waits so many more for itself, and for each other door that is silent: a caller tries them in turn, and one whose
+/// machine is off holds it up for about as long.
+const ROUNDS_FOR_CALLERS: (u32, u32) = (3, 6);
+const MOST_SILENT_DOORS: usize = 3;
 /// One cell is enough to show a disk to be old, so neither the notes of former cells nor an answer need be complete.
 const MAX_CELLS: usize = 256;
 /// Of the cells that could have gone on without this peer. They must leave room in an answer for the others.
@@ -89,9 +93,16 @@ impl Polling {
 }
 
 impl Host {
-    /// This peer is a door.
-    pub fn expect_callers(&mut self) {
-        self.expects_callers = self.replicas.values().any(|it| it.group.needs_poll() && it.group.has_only_rebooted());
+    /// This peer is a door, and so are those others.
+    pub fn expect_callers(&mut self, other_doors: Vec<PeerId>) {
+        let has_rebooted = self.replicas.values().any(|it| it.group.needs_poll() && it.group.has_only_rebooted());
+        self.callers_doors = has_rebooted.then_some(other_doors);
+    }
+
+    fn rounds_to_poll(&self, net: &Net) -> u32 {
+        let Some(doors) = &self.callers_doors else { return ROUNDS };
+        let silent = doors.iter().filter(|&&door| !net.is_responsive(door)).take(MOST_SILENT_DOORS).count();
+        ROUNDS + ROUNDS_FOR_CALLERS.0 + ROUNDS_FOR_CALLERS.1 * silent as u32
     }
 
     pub(in crate::host) fn begin_poll(&mut self, env: &mut Env) {
@@ -116,9 +127,10 @@ impl Host {
     }
 
     pub(in crate::host) fn continue_poll(&mut self, env: &mut Env) {
+        let rounds = self.rounds_to_poll(&env.net);
         match &mut self.polling {
             Polling::Closed => self.begin_poll(env),
-            Polling::Open(poll) if poll.rounds == ROUNDS => self.close_poll(env),
+            Polling::Open(poll) if poll.rounds >= rounds => self.close_poll(env),
             Polling::Open(poll) => {
                 poll.rounds += 1;
                 self.ask_the_silent(env);
@@ -135,7 +147,7 @@ impl Host {
         for contact in &silent {
             env.net.send(contact, Message::Poll(poll.nonce, PollTalk::Ask(poll.cells.clone())));
         }
-        if silent.is_empty() && !self.expects_callers {
+        if silent.is_empty() && self.callers_doors.is_none() {
             self.close_poll(env);
         }
     }
@@ -147,7 +159,7 @@ impl Host {
             self.hear_refutations(env, cell, refutations.unwrap_or_default());
         }
         self.press_charge(env);
-        (self.expects_callers, env.serial.is_held) = (false, false);
+        (self.callers_doors, env.serial.is_held) = (None, false);
         for cell in poll.waiting {
             let Some(group) = self.touch(cell).map(|it| &mut it.group).filter(|it| it.needs_poll()) else { continue };
             group.on_polled(env.net.now);
@@ -194,12 +206,16 @@ impl Host {
             return;
         }
         let now = env.net.now;
-        poll.answered.extend((!has_more && env.net.links.lent_key(from).is_none()).then_some(from));
+        poll.answered.extend((!has_more).then_some(from));
         let is_complete = env.net.acquaintances().iter().all(|contact| poll.answered.contains(&contact.id));
         self.on_poll_answered_by(from);
         for &(cell, known) in known.iter().take(MAX_CELLS) {
             let Some(shortfall) = self.shortfall(env, cell, known) else { continue };
-            if self.touch(cell).is_some_and(|replica| replica.group.on_later_entry(now)) {
+            let Some(group) = self.touch(cell).map(|replica| &mut replica.group) else { continue };
+            let is_old = group.on_later_entry(now);
+            // Where a demoted third may have committed it, only a serial can tell. A folder without one is taken for old.
+            let may_be_old = group.config().demoted().is_some() && !group.may(Act::OpenAlone);
+            if is_old || may_be_old && !env.serial.had_begun() {
                 self.on_shortfall(env, cell, shortfall, Some(from));
             }
             let is_doubted = self.replicas[&cell].group.doubt() > Some(Doubt::Unproven);
@@ -210,7 +226,7 @@ impl Host {
                 }
             }
         }
-        if is_complete && !self.expects_callers {
+        if is_complete && self.callers_doors.is_none() {
             self.close_poll(env);
         }
     }
