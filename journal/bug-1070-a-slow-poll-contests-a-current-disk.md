@@ -22,6 +22,7 @@ The mistake is that of second 51.9. An unsettled pair is excused a later entry o
 **The rule for restarts does not allow this wait.** That rule has a rebooted bare majority wait for one more voter, or for `vouch`. Here every voter runs, and no word helps.
 p0's says nothing of p4's disk. And by reading, p4's counts only once all who objected are expelled, of whom p0 is one. The cell goes on if its third voter returns. Otherwise it takes a successor.
 
-**Not mended.** The member could fetch the later log and ask again, as one with a mark does. But that same entry is how an old disk of such a pair is caught, so the models must first show which entries prove nothing.
+**Fix.** Where a demoted third may have committed the entry, it contests only that cell, which the third can confirm. That same entry was how an old disk of such a pair was caught for its other cells. Its [serial](serials.md) now does that,
+and a folder that has none yet is treated as before.
 
-**Expected to fail:** `polls::so_it_does_though_another_cell_has_gone_on_during_its_poll`. It has one crew for each of the two cells, and carries the verdict from one to the other as the peer does.
+**Test.** `polls::so_it_does_though_another_cell_has_gone_on_during_its_poll` was the expected failure. It has one crew for each of the two cells, and carries the verdict from one to the other as the peer does.

@@ -134,3 +134,21 @@ The wider rule for unseating had no model, so `restart::superseded` gave way to 
 ## No fifth attempt
 
 We looked for a small mend of the freeze, and found [an argument](unavoidable.md#a-first-machine-after-a-stand-in) that it can only be traded for a loss. Nothing was tried for the stalls.
+
+## A fifth attempt: serials
+
+A tester (a model) showed the freeze on real peers, with two machines that never ran together, in 199 of 200 cells (1347). So it was tried after all, with [serials](serials.md).
+
+A stand-in can go on only where the first machine had a fellow voter. Evidence from such a cell stops that cell at once, and is a stored *charge* against the rest until a poll has ended.
+If anybody has shown another folder's serial by then, and nobody a later one of this folder, it is dropped. Evidence from a cell in which the disk voted alone counts at once, as before.
+
+| the first machine | its lone cells |
+| --- | --- |
+| Has its mark | Open. The mark shows that the disk has not gone back, so nothing is concluded from silence, as it was with sittings. |
+| Has rebooted | Are contested, and `vouch` now opens them. |
+
+The second row is [the trade](unavoidable.md#a-first-machine-after-a-stand-in). To open there too takes out two lines of `verdict.rs`, and fails `twins::nor_does_such_a_disk_open_a_cell_in_which_the_first_went_on_unseen`. We kept the wait, which no longer lasts for good.
+
+**Cost.** With no serial in the evidence, a marked replica that has opened is closed up to six seconds later than before.
+
+**Tests.** `twins::nor_does_one_that_stood_in_…` passes on its 19 seeds, and `after_a_reboot_its_owners_word_opens_it` is new. `nor_if_the_first_has_rebooted_…` is still expected to fail. The stalls while both run are as they were.

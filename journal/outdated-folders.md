@@ -11,7 +11,7 @@ incarnation. While `vouch --accept-loss` existed, a lie cost the owner one comma
 | A signature in each incarnation | only against a copy that has rebooted since | 64 bytes in every message, or a code of three bytes, which can be guessed. |
 | **The certificates that voters sign anyway** | to a friend who hosts, once a configuration has changed or a checkpoint was made | Nothing on the wire or the disk. |
 
-Friends who come or go change the configuration, so the third covers the ordinary backup. The first two were not built.
+Friends who come or go change the configuration, so the third covers the ordinary backup. The first two were not built then. The first [has been since](serials.md).
 
 **The rule.** Hearsay makes a disk *contested*. It then waits and confirms nobody, as an outdated one does, also after a restart. Other voters lift that, and so does `vouch`, after which hearsay
 is ignored until the replica is confirmed. A word that was given before the hearsay does not count. A certificate with the member's own signature, for an entry beyond its log, makes the whole folder outdated.

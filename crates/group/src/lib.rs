@@ -96,7 +96,7 @@ pub trait Liveness {
     fn is_silent(&self, peer: PeerId) -> bool {
         self.standing(peer) == Standing::Doubtful
     }
-    /// Whether it has answered since this peer started, and is not known to be down.
+    /// Whether it has answered since this peer started, or has not had the time to.
     fn is_heard(&self, _peer: PeerId) -> bool {
         false
     }

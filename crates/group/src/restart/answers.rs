@@ -136,7 +136,17 @@ impl Group {
         let is_alone = self.votes_alone();
         let lacks_committed = snapshot.committed > committed.index && !self.node.has_entry(snapshot.last_committed());
         let is_old = lacks_committed && (is_alone || snapshot.config.has_needed(self.me));
-        let lacked = is_old.then_some(snapshot.committed).or_else(|| self.lost_demotion(&snapshot));
+        let news = if better { self.configs_new_in(&snapshot) } else { Vec::new() };
+        // That entry was on this disk before it was sent, and anything may have been saved since.
+        let lost_demotion = news.iter().find(|it| it.has_only(self.me) && !self.is_or_may_be_alone());
+        let lacked = is_old.then_some(snapshot.committed).or(lost_demotion.map(|it| it.index));
+        // It needed the third voter's answer before. A later state of this disk may have gone back to that voter.
+        if news
+            .iter()
+            .any(|it| it.depends_on(self.me) && it.demoted().is_some_and(|third| self.lacks_answer_of(third.id)))
+        {
+            self.doubt_disk(Doubt::Contested);
+        }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.fetching = None;
         // Once it has caught up, no poll could show that any more.
@@ -163,14 +173,24 @@ impl Group {
         }
     }
 
-    /// A change in that log which leaves this member the only voter, and which this disk lacks. It was on this disk before it was
-    /// sent, and anything may have been saved since.
-    fn lost_demotion(&self, snapshot: &LogSnapshot) -> Option<Index> {
+    /// Those that may be in force by that log, and that this one has not logged.
+    fn configs_new_in(&self, snapshot: &LogSnapshot) -> Vec<Configuration> {
         let entries = (snapshot.checkpoint.index.0 + 1..).map(Index).zip(&snapshot.entries);
-        let later = snapshot.config.and_those_after(entries.filter(|&(index, _)| index > snapshot.committed));
-        let alone = later.iter().find(|it| it.has_only(self.me) && it.index > self.applied())?;
-        let is_lacked = snapshot.tip() > self.tip() && self.configs().iter().all(|it| !it.has_only(self.me));
-        is_lacked.then_some(alone.index)
+        let mut theirs = snapshot.config.and_those_after(entries.filter(|&(index, _)| index > snapshot.committed));
+        let ours = self.configs();
+        theirs.retain(|it| it.index > self.applied() && ours.iter().all(|own| own.index != it.index));
+        theirs
+    }
+
+    fn is_or_may_be_alone(&self) -> bool {
+        self.configs().iter().any(|it| it.has_only(self.me))
+    }
+
+    /// A mark, or the owner's word, stands in for it.
+    fn lacks_answer_of(&self, member: MemberId) -> bool {
+        let Phase::Unconfirmed(confirmation) = &self.phase else { return false };
+        let has_answered = confirmation.answers.iter().any(|it| it.member == member && it.is_witness);
+        !has_answered && confirmation.mark.is_none() && !confirmation.is_said_current()
     }
 
     /// The snapshot has all our committed entries, but its holder may not know that they are.

@@ -1,4 +1,4 @@
-//! A disk goes back to when it voted alone, or to just before.
+//! A disk goes back to when it voted alone, or to before its group shrank.
 
 use std::time::Duration;
 
@@ -63,6 +63,25 @@ fn nothing_that_was_saved_is_dropped_with_a_demotion_that_the_others_old_disk_la
         crew.save("AB", "after");
         assert!(!is_saved || has_it(&crew, 'A'), "after {micros} us");
     }
+}
+
+#[test]
+fn an_old_disk_of_three_does_not_do_without_the_third_by_a_demotion_that_it_fetches() {
+    let mut crew = Crew::of("ABC");
+    let backup = crew.backup('A');
+    crew.log('A', Change::Demote(seat('C')));
+    crew.hold(|letter| letter.from == 'B');
+    crew.until("B's disk has the pair", |crew| crew.voters('B') == "AB" && crew.homes[&'B'].writing.is_empty());
+    crew.crash("B");
+    crew.release();
+    crew.save("AC", "saved without B");
+    crew.crash("AC");
+    crew.restart("B");
+    crew.restore('A', backup);
+    crew.run_for(Duration::from_secs(20));
+    assert!(crew.group('A').doubt().is_some());
+    crew.restart("C");
+    crew.assert_agreed("ABC");
 }
 
 #[test]

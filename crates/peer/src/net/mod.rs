@@ -57,6 +57,8 @@ const LONGEST_FOR_GROUP: usize = 48 << 10;
 const BACKED_UP: Duration = Duration::from_millis(80);
 /// Partners raise the alarm over a peer that is silent for this long.
 const LONG_LAPSE: Duration = Duration::from_millis(200);
+/// After a start, whoever is in reach has been heard by then, through a home router or a door, and with several losses.
+const FIRST_HANDSHAKES: Duration = Duration::from_secs(5);
 /// A peer that is cut off from a big world remembers far more contacts than this.
 const FEW_REMEMBERED: usize = 32;
 
@@ -555,7 +557,7 @@ impl Liveness for Peers<'_> {
     }
 
     fn is_heard(&self, peer: PeerId) -> bool {
-        self.net.is_responsive(peer)
+        self.net.is_responsive(peer) || self.net.now - self.net.booted < FIRST_HANDSHAKES
     }
 
     fn quit_after_us(&self, peer: PeerId) -> bool {
