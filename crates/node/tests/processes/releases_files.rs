@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
 use rules::{Action, Driftmoor};
+use wire::CellId;
 
 use crate::Client;
 use crate::scribe::logbook;
@@ -22,6 +23,8 @@ struct Stored(&'static str);
 const FIRST: Stored = Stored("release-0.1.0");
 const UNDER_18: Stored = Stored("release-24302c33/rules-18");
 const UNDER_19: Stored = Stored("release-24302c33/rules-19");
+const UNDER_20: Stored = Stored("release-f4146539/world");
+const HALF_BORN: Stored = Stored("release-f4146539/successor");
 
 impl Stored {
     fn path(self, name: &str) -> PathBuf {
@@ -30,6 +33,17 @@ impl Stored {
 
     fn text(self, name: &str) -> String {
         fs::read_to_string(self.path(name)).unwrap().trim().into()
+    }
+
+    fn check_out(self, name: &str, folder: &Path) {
+        copy_folder(&self.path(name), folder);
+        // A checkout is a copy, so it gets an anchor of its own. The peer finds no mark, as after a reboot.
+        let identity = &store::read_identity(folder).unwrap().unwrap();
+        let profile = &store::read_profile(folder, &Driftmoor).unwrap().unwrap();
+        let records = Vec::from_iter(store::read_whole(folder).unwrap().0);
+        let marks = store::Marks::Dir(folder.with_extension("unused"));
+        let mark = Some((&marks, peer::Mark([0; 16])));
+        store::Seed { identity, profile, records, mark }.write_log(folder).unwrap();
     }
 
     /// The folders name each other's addresses, so a machine can run only one such world at a time.
@@ -79,21 +93,13 @@ async fn folders_play_on_and_invite_admits(stored: Stored) {
     // The first folder is the guest's.
     let (hosts, mut processes) = (1..=FOLDERS.len(), Vec::new());
     for (peer, name) in hosts.clone().zip(FOLDERS) {
-        let folder = world.folder(peer);
-        copy_folder(&stored.path(name), &folder);
-        // A checkout is a copy, so it gets an anchor of its own. The peer finds no mark, as after a reboot.
-        let identity = &store::read_identity(&folder).unwrap().unwrap();
-        let profile = &store::read_profile(&folder, &Driftmoor).unwrap().unwrap();
-        let records = Vec::from_iter(store::read_whole(&folder).unwrap().0);
-        let marks = store::Marks::Dir(folder.with_extension("unused"));
-        let mark = Some((&marks, peer::Mark([0; 16])));
-        store::Seed { identity, profile, records, mark }.write_log(&folder).unwrap();
+        stored.check_out(name, &world.folder(peer));
         processes.push(world.spawn(peer, &[&["run", "--http", "127.0.0.1:0"][..], &OFFLINE].concat()));
     }
     for (peer, name) in hosts.zip(FOLDERS) {
         let client = eventually("a peer to start", async || Client::in_folder(world.folder(peer)).await.ok()).await;
         match (name, stored) {
-            ("Cy", UNDER_18 | UNDER_19) => assert_has_a_homestead(&client).await,
+            ("Cy", UNDER_18 | UNDER_19 | UNDER_20) => assert_has_a_homestead(&client).await,
             _ => assert_sees_the_island(&client, &SAID).await,
         }
         assert_eq!(fresh(&client).await.satchel.items.len(), usize::from(name == "Ada"));
@@ -103,6 +109,9 @@ async fn folders_play_on_and_invite_admits(stored: Stored) {
     if stored != FIRST {
         assert_shows(&world, 2, &["letters"], &["a letter that was read", "a letter that waits"]).await;
         assert_shows(&world, 1, &["letters"], &["a letter that was read"]).await;
+    }
+    if stored == UNDER_20 {
+        assert_shows(&world, 1, &["letters"], &["a letter in the log"]).await;
     }
 
     let guest = world.add(&[&["join", &stored.text("invite")][..], &OFFLINE].concat()).await;
@@ -138,15 +147,44 @@ async fn so_do_those_of_disk_format_18_under_rules_19() {
 }
 
 #[tokio::test]
+async fn so_do_those_of_disk_format_19() {
+    folders_play_on_and_invite_admits(UNDER_20).await;
+}
+
+#[tokio::test]
+async fn its_folder_of_backups_is_sound_and_founds_a_world() {
+    let mut world = World::empty();
+    let backups = PathBuf::from(crate::inheritance::file(&world, "backups"));
+    copy_folder(&UNDER_20.path("backups"), &backups);
+    assert_eq!(world.cli(0, &["backup", "--check", backups.to_str().unwrap()]).await.code, 0);
+    found_from(UNDER_20, &mut world, &backups, &SAID[..1]).await;
+}
+
+#[tokio::test]
+async fn the_dormant_cells_of_its_successor_are_born_whole() {
+    let mut world = World::empty();
+    let backups = crate::inheritance::file(&world, "backups");
+    copy_folder(&HALF_BORN.path("backups"), Path::new(&backups));
+    HALF_BORN.check_out("Ada", &world.folder(0));
+    world.add(&[&["run", "--restore-from", &backups][..], &OFFLINE].concat()).await;
+    let client = world.client(0);
+    assert_eq!(fresh(client).await.view.chat[0].text, "in the successor");
+    for cell in (100..140).map(CellId) {
+        let mural = async || client.read(cell, client.audit(cell).await.ok()?.view.mural?.hash).await.ok();
+        assert_eq!(eventually("a mural", mural).await, format!("mural {}", cell.0));
+    }
+}
+
+#[tokio::test]
 async fn each_backup_and_its_key_found_a_world() {
-    for stored in [FIRST, UNDER_18, UNDER_19] {
+    for stored in [FIRST, UNDER_18, UNDER_19, UNDER_20] {
         found_from(stored, &mut World::empty(), &stored.path("backup"), &SAID[..1]).await;
     }
 }
 
 #[test]
 fn their_copies_of_the_world_are_read_and_fit_each_other() {
-    for folder in [UNDER_18, UNDER_19].into_iter().flat_map(|stored| FOLDERS.map(|name| stored.path(name))) {
+    for folder in [UNDER_18, UNDER_19, UNDER_20].into_iter().flat_map(|stored| FOLDERS.map(|name| stored.path(name))) {
         let world = store::read_profile(&folder, &Driftmoor).unwrap().unwrap().world;
         let mut copies = store::Copies::of(&folder).snapshots().unwrap();
         copies.sort_by_key(|it| (it.cell, std::cmp::Reverse(it.tip())));
@@ -158,7 +196,7 @@ fn their_copies_of_the_world_are_read_and_fit_each_other() {
 /// The first start replaces these files, one after the other. The peer is killed as soon as each has changed, and started again.
 #[tokio::test]
 async fn a_folder_that_is_stopped_again_and_again_in_its_first_start_loses_nothing() {
-    for stored in [UNDER_18, UNDER_19] {
+    for stored in [UNDER_18, UNDER_19, UNDER_20] {
         let mut world = World::empty();
         let folder = world.folder(1);
         copy_folder(&stored.path("Ada"), &folder);
