@@ -349,6 +349,11 @@ impl<V: Serialize> Overlay<V> {
         if self.is_empty() { self.table.absent().is_empty() } else { self.upkeep.has_joined() }
     }
 
+    /// The same, or it was so before those whom it knew went away.
+    pub fn has_ever_joined(&self) -> bool {
+        self.upkeep.has_ever_joined || self.is_joined()
+    }
+
     /// Looks this peer up, so that its neighbours learn how to reach it. It does that by itself when it starts.
     pub fn join(&mut self, now: Time) {
         if !self.lookups.iter().any(|lookup| lookup.goal == Goal::Join) {

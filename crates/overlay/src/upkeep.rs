@@ -41,6 +41,7 @@ enum Standing {
 
 pub(crate) struct Upkeep {
     standing: Standing,
+    pub has_ever_joined: bool,
     next_round: Time,
     /// Absent contacts that came back. It is halved in each round.
     returns: u32,
@@ -55,6 +56,7 @@ impl Upkeep {
         let next_round = now + ROUND * rng.u32(1..=1000) / 1000;
         Self {
             standing: Standing::Joining,
+            has_ever_joined: false,
             next_round,
             returns: 0,
             returned: Vec::new(),
@@ -93,6 +95,7 @@ impl<V: Serialize> Overlay<V> {
     pub(crate) fn settle_in(&mut self, now: Time, answers: usize) {
         let had_joined = self.upkeep.has_joined();
         self.upkeep.standing = if answers == 0 { Standing::Alone } else { Standing::Joined };
+        self.upkeep.has_ever_joined |= self.upkeep.has_joined();
         if self.upkeep.has_joined() && !had_joined && self.radius().is_none() && !self.address_book().is_empty() {
             self.open_book(now);
         }

@@ -397,7 +397,7 @@ impl Net {
     /// Whether this peer has only ever known a few others, and too few of them have answered to fill a group. Everybody is
     /// then offered a seat in every cell, so there is nobody to keep out.
     pub fn is_tiny_world(&self) -> bool {
-        (self.has_returned || self.overlay.is_joined())
+        (self.has_returned || self.overlay.has_ever_joined())
             && self.overlay.len_since(self.booted) < GROUP_SIZE
             && self.overlay.contacts().iter().map(|it| it.id).collect::<Set<_>>().len() < FEW_REMEMBERED
     }

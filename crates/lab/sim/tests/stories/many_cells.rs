@@ -374,3 +374,20 @@ fn so_does_one_who_had_no_vote_when_the_other_began_to_leave() {
     settle(&mut sim, &[friend], 30);
     sim.assert_promises_kept();
 }
+
+#[test]
+fn a_founder_who_quits_hands_every_cell_to_a_friend_who_has_only_just_joined() {
+    for (cells, mbit, seconds) in [(250, 10.0, 0), (250, 10.0, 3), (120, 1.0, 1), (700, 3.0, 0)] {
+        let mut sim = explored(1, cells, mbit);
+        let (founder, friend) = (PeerNo(0), sim.join(PeerNo(0)));
+        sim.gets_through(15, friend);
+        sim.run_for(secs(seconds));
+        assert!(sim.peer(friend).unwrap().status().hosted.len() < cells as usize, "the friend has them all already");
+        sim.obey(Order::Terminate(founder));
+        let began = sim.now();
+        sim.within(10 + u64::from(cells) / 6, "the goodbye ends", |sim| !sim.is_running(founder));
+        println!("{cells} cells were handed on in {:.0?}", sim.now() - began);
+        settle(&mut sim, &[friend], 5);
+        sim.assert_promises_kept();
+    }
+}
