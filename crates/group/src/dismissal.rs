@@ -23,9 +23,9 @@ impl Group {
     /// Whether this member's configuration can never have a majority again, or is known to have been replaced. Most
     /// likely the group has gone on without it. If not, this replica is among the last copies of a frozen cell.
     pub fn is_defunct(&self) -> bool {
-        let seated = self.config().members.iter().enumerate().filter(|(place, _)| self.vacated >> place & 1 == 0);
+        let seated = self.config().voters().filter(|it| !self.has_vacated(it.id) || self.has_halted(it.id));
         let is_replaced = self.is_dismissed() || self.left_behind_at == self.config().index;
-        is_replaced || seated.filter(|(_, member)| member.voter).count() < self.config().majority()
+        is_replaced || seated.count() < self.config().majority()
     }
 
     /// A later group that no certificate leads to has no seat for this member. That makes it defunct, and erases nothing.

@@ -73,8 +73,7 @@ pub struct Group {
     /// And for each whose member was unconfirmed when it last asked anything.
     pub(crate) unconfirmed: u32,
     pub(crate) excuses: Excuses,
-    /// If this member has halted, when it next asks whether it has been removed, and how long it will have waited.
-    pub(crate) halted: Option<(Time, std::time::Duration)>,
+    pub(crate) halted: Option<crate::halt::Halted>,
     /// It has promised a custodian to take no part.
     pub(crate) is_suspended: bool,
     pub(crate) renunciation: Option<Box<Renunciation>>,
@@ -226,8 +225,11 @@ impl Group {
     }
 
     fn obey(&mut self, now: Time, sender: Contact, message: Message, peers: &impl Liveness) {
-        if self.is_halted() && !matches!(message.body, Body::Removed { .. } | Body::Confirm { .. } | Body::Fetch) {
-            return self.outbox.extend(message.bounce(false).map(|vacant| (sender, vacant)));
+        if let Some(halted) = &self.halted
+            && !matches!(message.body, Body::Removed { .. } | Body::Confirm { .. } | Body::Fetch)
+        {
+            let answer = message.bounce(false).map(|vacant| Message { body: halted.notice(), ..vacant });
+            return self.outbox.extend(answer.map(|it| (sender, it)));
         }
         self.has_untold_successor &= message.config < self.config().index || !self.config().has_only(message.from);
         self.withdraw_if_mistaken(peers);
@@ -252,8 +254,8 @@ impl Group {
             Body::Backs { backing, end } => self.on_backs(now, &message, backing, end, peers),
             Body::Confirm { .. } => {
                 self.tell(from, self.vouch());
-                if self.is_halted() {
-                    self.tell(from, Body::Vacant);
+                if let Some(halted) = &self.halted {
+                    self.tell(from, halted.notice());
                 }
                 self.ask_caller(&message);
             }
@@ -264,7 +266,7 @@ impl Group {
                 if self.is_better_unheard(from, tip, committed, is_witness) => {}
             Body::Vouch { tip, is_witness, is_proven, .. } => self.on_vouch(now, &message, tip, is_witness, is_proven),
             Body::Fetched(snapshot) => self.on_fetched(now, sender.id, from, message.epoch, *snapshot),
-            Body::Vacant => self.on_vacant(from),
+            Body::Vacant | Body::Halted => self.on_vacant(from),
             Body::Unfilled if !self.node.is_leader() => self.on_unwoken_founder(now, from),
             Body::Unbound { config } => self.on_unbound(&message, config),
             _ if matches!(self.phase, Phase::Unconfirmed(_)) => self.ask_caller(&message),
@@ -310,7 +312,7 @@ impl Group {
 
     pub fn next_wake(&self) -> Time {
         match &self.phase {
-            _ if let Some((due, _)) = self.halted => due,
+            _ if let Some(halted) = &self.halted => halted.asks_at,
             Phase::Unconfirmed(confirmation) => confirmation.wake,
             Phase::Member(candidacy) => candidacy.wake().min(self.next_claim_due()),
             Phase::Coordinating(reign) => reign.wake.min(self.next_call()).min(self.next_claim_due()),

@@ -1,7 +1,7 @@
 //! What a group lacks in order to commit, as far as one member can tell.
 //!
-//! A voter that is online may still be of no use: its seat may be vacant, or it may be unconfirmed or suspended. Each says
-//! so in the messages that it sends anyway.
+//! A voter that is online may still be of no use: its seat may be vacant, or it may be halted, unconfirmed or suspended.
+//! Each says so in the messages that it sends anyway.
 
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ pub enum Lack {
     Release,
     /// of a disk that takes writes,
     Disk,
+    /// of a mended program,
+    Program,
     /// or of replicas.
     Replicas,
 }
@@ -40,6 +42,7 @@ pub enum Lack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
     Vacant,
+    Halted,
     Sick,
     /// Unconfirmed, and no witness for others.
     Doubted,
@@ -75,32 +78,49 @@ impl Group {
         let known = self.excuses.0.iter().find(|it| it.member == member).map(|it| it.fitness);
         let fitness = match message.body {
             Body::Vacant => Fitness::Vacant,
+            Body::Halted => Fitness::Halted,
             Body::Suspended | Body::Renounce => Fitness::Suspended,
             Body::Confirm { disk } => disk.into(),
             // The halted and the suspended probe the coordinator too.
-            Body::ProbeCoordinator { .. } if matches!(known, Some(Fitness::Vacant | Fitness::Suspended)) => return,
+            Body::ProbeCoordinator { .. }
+                if matches!(known, Some(Fitness::Vacant | Fitness::Halted | Fitness::Suspended)) =>
+            {
+                return;
+            }
             Body::NotCoordinating | Body::Vouch { .. } | Body::Fetch | Body::Fetched(_) => return,
             Body::Removed { .. } | Body::Reclaim | Body::Unfilled | Body::Backs { .. } => return,
             _ if known.is_none() => return,
             _ => Fitness::Fit,
         };
+        let is_seated = fitness > Fitness::Halted;
+        if is_seated && known == Some(Fitness::Halted) {
+            self.count_on_again(member);
+        }
         let (config, applied) = (&self.node.store().config, self.applied());
         // One that had halted, as for want of the rules, has its seat again after a restart.
-        if fitness != Fitness::Vacant {
+        if is_seated {
             self.vacated &= !config.members.iter().position(|it| it.id == member).map_or(0, |place| 1 << place);
         }
         self.excuses.0.retain(|it| it.member != member && config.get(it.member).is_some());
         self.excuses.0.extend((fitness != Fitness::Fit).then_some(Excuse { member, fitness, at: now, applied }));
     }
 
+    /// Whether the last word of another `member` was that it has halted [for a program](crate::Halt::ForAProgram).
+    pub fn has_halted(&self, member: MemberId) -> bool {
+        self.excuses.0.iter().any(|it| it.member == member && it.fitness == Fitness::Halted)
+    }
+
     fn fitness(&self, now: Time, config: &Configuration, voter: &Member, presence: Presence) -> Fitness {
-        // A majority that has committed since would have confirmed it.
-        let stands = |it: &&Excuse| {
-            it.fitness == Fitness::Vacant
-                || it.applied == self.applied() && (presence == Presence::Absent || now - it.at < REPEATED)
+        let stands = |it: &&Excuse| match it.fitness {
+            Fitness::Vacant => true,
+            // It may come back with another program.
+            Fitness::Halted => presence != Presence::Absent,
+            // A majority that has committed since would have confirmed it.
+            _ => it.applied == self.applied() && (presence == Presence::Absent || now - it.at < REPEATED),
         };
         match self.excuses.0.iter().find(|it| it.member == voter.id).filter(stands).map(|it| it.fitness) {
             _ if presence == Presence::Sick => Fitness::Sick,
+            _ if voter.id == self.me && self.awaits_a_program() => Fitness::Halted,
             _ if voter.id == self.me && self.is_halted() => Fitness::Vacant,
             _ if voter.id == self.me && self.is_suspended => Fitness::Suspended,
             _ if voter.id == self.me => self.disk_claim().map_or(Fitness::Fit, Fitness::from),
@@ -146,6 +166,7 @@ impl Group {
                 None if all.iter().filter(|it| it.0 != Fitness::Vacant).count() < config.majority() => {
                     Some(Lack::Replicas)
                 }
+                None if has(Fitness::Halted) => Some(Lack::Program),
                 None if has(Fitness::Sick) => Some(Lack::Disk),
                 None if has(Fitness::Suspended) => Some(Lack::Release),
                 None => Some(Lack::Word),

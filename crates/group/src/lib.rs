@@ -67,6 +67,7 @@ pub use configuration::{Change, Configuration, Member};
 pub use era::Era;
 pub use forgery::Lie;
 pub use group::{Group, Role};
+pub use halt::Halt;
 pub use history::{EpochHistory, LogHash, Position};
 pub use lack::{Lack, Presence};
 pub use log::{Entry, LogSnapshot, Payload};

@@ -77,8 +77,10 @@ pub(crate) enum Body {
     Removed {
         seconded: bool,
     },
-    /// This peer has no such seat, and never will again, or its replica has halted.
+    /// This peer has no such seat, and never will again, or its replica has halted for want of a sound copy.
     Vacant,
+    /// Its replica has halted for want of a mended program, and has a sound log.
+    Halted,
     /// This peer keeps the seat, and waits for a snapshot.
     Unfilled,
 

@@ -38,8 +38,15 @@ impl Body {
     /// Whether a suspended member still takes it. To tell what its log holds is neither a vote nor an acknowledgment, so
     /// a majority that never promised can be confirmed, and go on, without the custodian.
     pub(crate) fn is_for_the_suspended(&self) -> bool {
-        matches!(self, Self::Removed { .. } | Self::Vacant | Self::Confirm { .. } | Self::Fetch | Self::Unbound { .. })
-            || matches!(self, Self::WhoLeads { .. })
+        matches!(
+            self,
+            Self::Removed { .. }
+                | Self::Vacant
+                | Self::Halted
+                | Self::Confirm { .. }
+                | Self::Fetch
+                | Self::Unbound { .. }
+        ) || matches!(self, Self::WhoLeads { .. })
     }
 }
 

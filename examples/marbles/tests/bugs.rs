@@ -5,11 +5,11 @@ use std::time::Duration;
 use game::{Direction, Game, Grid};
 use marbles::buggy::{Buggy, CURSED};
 use marbles::{Action, Breach, Marbles, Pocket, View};
-use protocol::{Alarm, Outcome, Refusal, Reply, ReplyIn, Request, Scene, Trouble};
+use protocol::{Alarm, Cause, Outcome, Refusal, Reply, ReplyIn, Request, Scene, Status, Trouble};
 use sim::Sim;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
-use wire::{ActionId, Blob, CellId};
+use wire::{ActionId, Blob, CellId, MemberId};
 
 const CALM: &str = "world.start = 'founded'\nchurn.median_session = 'never'";
 const ADA: PeerNo = PeerNo(0);
@@ -25,6 +25,12 @@ impl World {
         let (peers, cells) =
             (format!("peers.online = {peers}"), format!("world.cells_per_peer = {}", 9.0 / peers as f64));
         let mut sim = Sim::of_game(game, &format!("{CALM}\n{peers}\n{cells}"));
+        sim.run_for(Duration::from_secs(60));
+        Self { sim, last_id: 0 }
+    }
+
+    fn in_one_yard(peers: usize) -> Self {
+        let mut sim = Sim::of_game(&Buggy, &format!("{CALM}\npeers.online = {peers}\nworld.cells_per_peer = 0.02"));
         sim.run_for(Duration::from_secs(60));
         Self { sim, last_id: 0 }
     }
@@ -76,10 +82,19 @@ impl World {
         Direction::ALL.into_iter().find(|&it| grid.neighbour(to, it) == Some(from)).unwrap()
     }
 
+    fn status(&mut self, peer: PeerNo) -> Status {
+        let status = |reply| if let Reply::Status { status, .. } = reply { Some(*status) } else { None };
+        self.ask(peer, Request::Status { tag: 2 }, status).unwrap()
+    }
+
+    /// A voter that is removed and recruited again has another seat.
+    fn seats(&self, yard: CellId) -> Vec<(PeerNo, Option<MemberId>)> {
+        self.sim.voters(yard).into_iter().map(|voter| (voter, self.sim.seat(yard, voter))).collect()
+    }
+
     fn alarms(&mut self) -> Vec<Alarm> {
-        let alarms = |reply| if let Reply::Status { status, .. } = reply { Some(status.alarms) } else { None };
         let peers = Vec::from_iter(self.sim.peers());
-        peers.into_iter().flat_map(|peer| self.ask(peer, Request::Status { tag: 2 }, alarms).unwrap()).collect()
+        peers.into_iter().flat_map(|peer| self.status(peer).alarms).collect()
     }
 
     /// All alarms are of this yard and name this call, and one is of this kind.
@@ -175,9 +190,7 @@ fn a_stream_of_such_actions_holds_up_nobody_else() {
 
 #[test]
 fn in_a_crowd_an_action_that_is_logged_without_its_signature_is_refused_too() {
-    let mut sim = Sim::of_game(&Buggy, &format!("{CALM}\npeers.online = 38\nworld.cells_per_peer = 0.02"));
-    sim.run_for(Duration::from_secs(60));
-    let mut world = World { sim, last_id: 0 };
+    let mut world = World::in_one_yard(38);
     assert_eq!(world.look(BOB).unwrap().view.players.len(), 38);
     assert_eq!(world.act(BOB, Action::Take(CURSED)), REFUSED);
     world.saves(BOB, Action::Take((CellId(0), 0)));
@@ -207,9 +220,7 @@ fn any_other_panic_halts_its_yard_alone_until_a_mended_program_resumes_it() {
         world.wait(30);
         world.assert_alarmed(yard, Trouble::HaltedByBug, call);
         if call == "advance" {
-            let waiting = |reply| if let Reply::Status { status, .. } = reply { Some(status.waiting) } else { None };
-            let waiting = world.ask(ADA, Request::Status { tag: 2 }, waiting).unwrap();
-            assert_eq!(Vec::from_iter(waiting.iter().map(|it| it.cause)), [protocol::Cause::Bug]);
+            assert_eq!(Vec::from_iter(world.status(ADA).waiting.iter().map(|it| it.cause)), [Cause::Bug]);
         }
         if call != "arrive" {
             world.saves(BOB, Action::Write("next door".into()));
@@ -248,6 +259,86 @@ fn one_that_panics_only_at_a_follower_halts_that_replica_and_play_goes_on() {
     world.wait(60);
     world.assert_alarmed(yard, Trouble::HaltedByBug, "act");
     world.assert_nothing_is_lost(yard, "act");
+}
+
+/// Only a coordinator calls `audit`, and in a crowd `view`, so they halt one after another.
+#[test]
+fn voters_that_halt_in_turn_keep_their_logs_and_votes_and_any_majority_resumes_the_yard() {
+    for (peers, call) in [(3, "audit"), (4, "audit"), (10, "audit"), (14, "audit"), (40, "view")] {
+        let mut world = if call == "view" { World::in_one_yard(peers) } else { World::of(&Buggy, peers) };
+        let yard = world.set_scene();
+        let before = world.seats(yard);
+        world.act(ADA, Action::Write(call.into()));
+        let mut outsiders = world.sim.peers().filter(|&it| it != ADA && before.iter().all(|(voter, _)| *voter != it));
+        let outsider = outsiders.next();
+        for _ in 0..10 {
+            world.sim.tell(outsider.unwrap_or(BOB), Request::Audit { tag: 4, cell: yard });
+            // Its peer would repeat the request at once. This way each successor has time to remove the one before.
+            if let Some(outsider) = outsider {
+                world.sim.run_for(Duration::from_millis(200));
+                world.sim.crash(outsider, DiskFate::Kept);
+                world.sim.restart(outsider);
+            }
+            world.wait(15);
+        }
+        world.assert_alarmed(yard, Trouble::HaltedByBug, call);
+        assert_eq!(world.seats(yard), before, "{peers} peers");
+        assert!(before.iter().all(|&(voter, _)| !world.sim.shelf(voter, yard).is_empty()), "{peers} peers");
+
+        let voters = before.iter().map(|(peer, _)| *peer).filter(|&peer| peer != ADA);
+        let gone = Vec::from_iter(voters.rev().take((before.len() - 1) / 2));
+        for &peer in &gone {
+            world.sim.crash(peer, DiskFate::Kept);
+        }
+        world.restart(Vec::from_iter(world.sim.peers().filter(|it| !gone.contains(it))), &Marbles);
+        world.assert_nothing_is_lost(yard, call);
+    }
+}
+
+#[test]
+fn the_first_to_install_a_mended_program_is_told_of_the_bug_and_not_of_a_loss() {
+    for (peers, call) in [(3, "advance"), (5, "advance"), (5, "audit"), (12, "advance")] {
+        let mut world = World::of(&Buggy, peers);
+        let yard = world.set_scene();
+        world.saves(ADA, Action::Write(call.into()));
+        for _ in 0..4 {
+            world.sim.tell(BOB, Request::Audit { tag: 4, cell: yard });
+            world.wait(15);
+        }
+        let voters = world.seats(yard);
+        // With `audit` that is one who has not halted, so that the others are still too few.
+        let is_sound = |world: &mut World, peer| world.status(peer).alarms.is_empty();
+        let first = voters.iter().map(|it| it.0).find(|&it| is_sound(&mut world, it)).unwrap_or(voters[0].0);
+        world.restart([first], &Marbles);
+        for (peer, _) in voters {
+            let causes = Vec::from_iter(world.status(peer).waiting.iter().map(|it| it.cause));
+            assert_eq!(causes, [Cause::Bug], "{peer:?} of {peers}, at {call}");
+        }
+    }
+}
+
+#[test]
+fn a_halted_voter_keeps_its_log_and_holds_up_no_goodbye() {
+    let mut world = World::of(&Marbles, 3);
+    let yard = world.set_scene();
+    let halted = PeerNo(2);
+    world.restart([halted], &Buggy);
+    assert_ne!(world.look(ADA).unwrap().coordinator, Some(world.sim.id(halted)));
+    let before = world.seats(yard);
+    world.saves(ADA, Action::Write("act".into()));
+    world.wait(60);
+    world.assert_alarmed(yard, Trouble::HaltedByBug, "act");
+    assert_eq!((world.seats(yard), before.len()), (before, 3));
+
+    world.sim.leave(BOB);
+    world.wait(60);
+    world.assert_nothing_is_lost(yard, "act");
+    assert!(!world.sim.shelf(halted, yard).is_empty());
+
+    world.restart([halted], &Marbles);
+    world.sim.leave(ADA);
+    world.wait(30);
+    assert_eq!(world.sim.voters(yard), [halted]);
 }
 
 #[test]

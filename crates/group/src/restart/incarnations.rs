@@ -136,7 +136,7 @@ impl Incarnations {
 impl Message {
     /// Whether its sender has a replica, and that is confirmed.
     pub fn is_of_a_seated_member(&self) -> bool {
-        !matches!(self.body, Body::Vacant | Body::Reclaim | Body::Unfilled)
+        !matches!(self.body, Body::Vacant | Body::Halted | Body::Reclaim | Body::Unfilled)
             && self.incarnations.stage_of(self.from) == Stage::Confirmed
     }
 }
@@ -195,7 +195,7 @@ impl Group {
     /// Whether `message` would cost a confirmed member its seat, if that still runs on another machine than the sender.
     pub fn would_unseat_a_twin(&self, message: &Message) -> bool {
         let (known, told, seat) = (&self.incarnations, &message.incarnations, message.from);
-        matches!(message.body, Body::Vacant | Body::Reclaim)
+        matches!(message.body, Body::Vacant | Body::Halted | Body::Reclaim)
             || told.stage_of(seat) == Stage::Refuted && known.stage_of(seat) == Stage::Confirmed
     }
 

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use driftmoor_group::Change;
+use driftmoor_group::{Change, Halt};
 
 use crate::crew::{Crew, contact, seat};
 
 fn halt(crew: &mut Crew, name: char) {
     let now = crew.now;
-    crew.with_group(name, |group| group.halt(now));
+    crew.with_group(name, |group| group.halt(now, Halt::ForACopy));
 }
 
 #[test]

@@ -209,7 +209,7 @@ fn a_change_is_borne_out_by_a_voter_that_is_back_in_its_seat() {
         crew.log('A', Change::Demote(seat('C')));
         crew.crash(dead);
         let now = crew.now;
-        crew.with_group('B', |group| group.halt(now));
+        crew.with_group('B', |group| group.halt(now, driftmoor_group::Halt::ForACopy));
         crew.crash("B");
         crew.restart("B");
         crew.run_for(A_WHILE);

@@ -146,7 +146,7 @@ impl Run {
                 }
                 _ => self.backup = Some((peer, crew.backup(peer))),
             },
-            (40, _) if is_seldom => self.if_hosted(peer, |group| group.halt(now)),
+            (40, _) if is_seldom => self.if_hosted(peer, |group| group.halt(now, driftmoor_group::Halt::ForACopy)),
             (41, _) if is_seldom => self.if_hosted(peer, |group| group.suspend(now)),
             (42, _) => self.peers.clone().into_iter().for_each(|it| self.if_hosted(it, Group::reinstate)),
             (43, _) if !self.has_old_disk => self.if_hosted(peer, |it| _ = it.take_owners_word()),

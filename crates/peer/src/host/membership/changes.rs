@@ -12,7 +12,7 @@ use wire::{CellId, Contact, MemberId, Tick, Time};
 use super::leaving;
 use super::recruiting::{RECRUIT_SILENCE, Recruiter};
 use super::strained::Strained;
-use super::votes::{self, loss};
+use super::votes;
 use crate::coordinator::Coordinator;
 use crate::message::OfferTalk;
 use crate::net::{Costs, Net};
@@ -124,7 +124,7 @@ impl Membership {
     }
 
     fn drop_spare(&self, net: &Net, group: &Group, crowd: usize) -> Option<Change> {
-        let serving = group.config().voters().filter(|voter| loss(net, group, voter).is_none()).count();
+        let serving = group.config().voters().filter(|voter| votes::serves(net, group, voter)).count();
         if let Some(retiring) = self.retiring(net, group).filter(|_| serving > GROUP_SIZE) {
             return Some(Change::Remove(retiring));
         }

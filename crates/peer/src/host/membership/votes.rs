@@ -14,6 +14,9 @@
 //!
 //! No branch of the invitation tree gets a majority while those outside it can outvote it: see [`Electorate`].
 //!
+//! A voter that a bug in the game has halted keeps its seat while its peer runs. Whoever took its place would halt too, and the
+//! group would dwindle.
+//!
 //! All this is policy. Each step is one committed change of the configuration, so a wrong guess can cost time and
 //! nothing else.
 
@@ -46,12 +49,22 @@ pub(super) fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
         return None;
     }
     let is_leaving = net.links.state(peer).1.is_leaving();
-    if group.is_vacant(member.id) || is_leaving || age::is_sidelined(net, group, member) {
+    let is_idle_learner = !member.voter && group.is_vacant(member.id);
+    if has_lost_its_copy(group, member) || is_idle_learner || is_leaving || age::is_sidelined(net, group, member) {
         return Some(Loss::Certain);
     }
     let may_be_starting = || !net.links.heard(peer) && waits_for_starters(net, group);
     let down = net.standing(peer) == Standing::Down && !may_be_starting();
     (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
+}
+
+fn has_lost_its_copy(group: &Group, member: &Member) -> bool {
+    group.is_vacant(member.id) && !group.has_halted(member.id)
+}
+
+/// Whether it is neither lost nor halted.
+pub(super) fn serves(net: &Net, group: &Group, member: &Member) -> bool {
+    loss(net, group, member).is_none() && !group.is_vacant(member.id)
 }
 
 /// A small world does not: there a friend has its vote back in a second. But any world seems small while it starts, so
@@ -66,7 +79,7 @@ fn waits_for_starters(net: &Net, group: &Group) -> bool {
 
 /// Those who are too old are not staying. If votes were withheld on their account, there might never be enough others to replace them.
 pub(super) fn electorate<'a>(net: &'a Net, group: &'a Group) -> Electorate<'a> {
-    Electorate::new(net, group, |voter| loss(net, group, voter).is_some() || net.is_too_old(voter.contact.id))
+    Electorate::new(net, group, |voter| !serves(net, group, voter) || net.is_too_old(voter.contact.id))
 }
 
 /// What to do about a member that is lost.
@@ -77,31 +90,36 @@ pub(in crate::host) fn shed(net: &Net, group: &Group) -> Option<Change> {
 fn shed_sparing(net: &Net, group: &Group, is_spared: impl Fn(&Member) -> bool) -> Option<Change> {
     let (config, is_small) = (group.config(), net.is_small_world());
     let voters = config.voters().count();
-    let serving = config.voters().filter(|voter| loss(net, group, voter).is_none()).count();
+    let serving = config.voters().filter(|voter| serves(net, group, voter)).count();
     // Those who say goodbye still answer, and so can vote each other out. The silent go first, while that majority lasts.
     let is_leaving = |it: &Member| net.is_leaving(it.contact.id) && !group.is_vacant(it.id);
     let answering = serving + config.voters().filter(|voter| is_leaving(voter)).count();
+    let needs_the_leavers = serving <= voters / 2 && answering > voters / 2;
+    let awaits_a_program = |it: &Member| group.has_halted(it.id) && net.standing(it.contact.id) == Standing::Up;
     let keeps_its_copy = |member: &Member| {
-        let is_of_no_use = group.is_vacant(member.id) || group.is_stuck(net.now, member.id);
+        let is_of_no_use = has_lost_its_copy(group, member) || group.is_stuck(net.now, member.id);
         let is_wanted = is_small || serving < FEWEST_VOTERS;
-        (is_wanted && !is_of_no_use || age::keeps_its_log(net, group, member))
+        (is_wanted && !is_of_no_use || awaits_a_program(member) || age::keeps_its_log(net, group, member))
             && (member.voter || config.members.len() <= MOST_MEMBERS)
     };
     let (silent, leavers) =
         (config.members.iter().filter(|it| !is_leaving(it)), config.members.iter().filter(|it| is_leaving(it)));
-    let lost =
-        silent.chain(leavers).filter(|it| !is_spared(it)).find_map(|member| match loss(net, group, member)? {
-            _ if !member.voter => Some(member).filter(|it| !keeps_its_copy(it)),
-            Loss::Certain => (answering - usize::from(is_leaving(member)) > (voters - 1) / 2 || voters > SHED_FLOOR)
-                .then_some(member),
-            // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
-            Loss::Suspected => (voters > SHED_FLOOR
-                || voters == 4
-                || serving <= voters / 2 && answering > voters / 2
-                || serving > voters / 2 && electorate(net, group).has_no_room()
-                || is_small && serving > voters / 2 && !is_worth_waiting_for(net, group, member))
-            .then(|| never_heard(net, group).unwrap_or(member)),
-        })?;
+    let lost = silent.chain(leavers).filter(|it| !is_spared(it)).find_map(|member| match loss(net, group, member)? {
+        _ if !member.voter => Some(member).filter(|it| !keeps_its_copy(it)),
+        Loss::Certain => {
+            (answering - usize::from(is_leaving(member)) > (voters - 1) / 2 || voters > SHED_FLOOR).then_some(member)
+        }
+        // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
+        Loss::Suspected => (voters > SHED_FLOOR
+            || voters == 4
+            || needs_the_leavers
+            || serving > voters / 2 && electorate(net, group).has_no_room()
+            || is_small && serving > voters / 2 && !is_worth_waiting_for(net, group, member))
+        .then(|| never_heard(net, group).unwrap_or(member)),
+    });
+    // The leavers could not hand their votes on beside it.
+    let halted = || config.voters().find(|it| needs_the_leavers && group.is_vacant(it.id) && awaits_a_program(it));
+    let lost = lost.or_else(halted)?;
     let change = if keeps_its_copy(lost) { Change::Demote(lost.id) } else { removal(group, lost) };
     electorate(net, group).demotion_before_shedding().or(Some(change))
 }
@@ -122,7 +140,7 @@ pub(super) fn shed_before_leaving(net: &Net, group: &Group) -> Option<Change> {
 
 /// A voter of an odd group first loses only its vote, since that can be undone if the rest turn out to need it.
 fn removal(group: &Group, member: &Member) -> Change {
-    let may_be_needed = member.voter && group.config().voters().count() % 2 == 1 && !group.is_vacant(member.id);
+    let may_be_needed = member.voter && group.config().voters().count() % 2 == 1 && !has_lost_its_copy(group, member);
     if may_be_needed { Change::Demote(member.id) } else { Change::Remove(member.id) }
 }
 
@@ -143,7 +161,7 @@ pub(super) fn replace_unfit(net: &Net, group: &Group) -> Option<Change> {
         return None;
     }
     let is_unfit = |member: &Member| net.is_unfit(member.contact.id);
-    let is_up = |member: &Member| net.standing(member.contact.id) == Standing::Up && loss(net, group, member).is_none();
+    let is_up = |member: &Member| net.standing(member.contact.id) == Standing::Up && serves(net, group, member);
     let voters = || group.config().voters();
     let (all, up) = (voters().count(), voters().filter(|it| is_up(it)).count());
     let remaining = voters().filter(|it| is_up(it) && !is_unfit(it)).count();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use game::guard;
+use group::Halt;
 use link::Condition;
 use protocol::Trouble;
 use wire::{Index, Time};
@@ -119,17 +120,19 @@ impl Replica {
 
     /// Takes no further part in the cell. What is on disk stays until the group has removed this member.
     pub fn halt(&mut self, env: &mut Env, trouble: Trouble) {
-        self.group.halt(env.net.now);
+        let fault = guard::take_fault().filter(|_| trouble == Trouble::Unreadable);
+        self.group.halt(env.net.now, if fault.is_some() { Halt::ForAProgram } else { Halt::ForACopy });
         self.unload(env);
         self.drop_controller(env);
         // The log may be the first to tell this peer that it is too old, and that is no cause for alarm.
         for order in orders_in(self.group.checkpoint(), self.group.history()) {
             env.take_order(order);
         }
-        if let Some(fault) = guard::take_fault().filter(|_| trouble == Trouble::Unreadable) {
-            self.is_halted_by_bug = true;
+        if let Some(fault) = fault {
             env.report_fault(self.cell, Trouble::HaltedByBug, &fault);
-        } else if trouble != Trouble::Unreadable || !(self.is_halted_by_bug || env.net.is_too_old(env.net.me.id)) {
+        } else if trouble != Trouble::Unreadable
+            || !(self.group.awaits_a_program() || env.net.is_too_old(env.net.me.id))
+        {
             env.raise(self.cell, trouble, None);
         }
     }

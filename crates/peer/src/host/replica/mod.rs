@@ -101,7 +101,6 @@ pub(super) struct Replica {
     /// When it is to be driven again, as the host has noted it.
     pub wake: Time,
     pub dirty: bool,
-    is_halted_by_bug: bool,
     pub pacing: Pacing,
     /// Since when the group has been short of voters and had a learner.
     repairing_since: Option<Time>,
@@ -173,7 +172,6 @@ impl Replica {
             callers: None,
             wake: Time::NEVER,
             dirty: false,
-            is_halted_by_bug: false,
             pacing: Pacing::default(),
         };
         replica.hold_partners(env);

@@ -144,7 +144,8 @@ impl Replica {
         let asks_for_some = matches!(lack, Some(Lack::Voters(needed)) if needed < former.len());
         let is_sure = is_sure && !(asks_for_some && online < config.majority() && self.may_have_been_cut_off(net));
         let (cause, needed) = match lack {
-            _ if self.is_halted_by_bug => (Cause::Bug, 0),
+            _ if group.awaits_a_program() => (Cause::Bug, 0),
+            Some(Lack::Program) => (Cause::Bug, 0),
             Some(Lack::Voters(needed)) if is_sure => (Cause::Voters, needed),
             Some(Lack::Voters(_) | Lack::Replicas) if !is_sure && !absent.is_empty() => {
                 absent = Vec::from_iter(former);
