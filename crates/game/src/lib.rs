@@ -58,6 +58,8 @@ pub enum Platform {
     /// The game [is told](Cell::mark_shown) which letters have been shown, and itself refuses one that it has no room for.
     /// After an order, a cell keeps fewer avatars only if they [are larger](Cell::has_outsize_avatars).
     Second,
+    /// An avatar remembers the outcomes of its last actions whatever their ids, and not only those of its highest ids.
+    Third,
 }
 
 /// A game's rules. They hold no state of their own.

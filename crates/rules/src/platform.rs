@@ -195,10 +195,10 @@ impl game::Cell for Cell {
     }
 
     fn platform(&self) -> game::Platform {
-        if self.as_view().rules >= crate::legacy::SECOND_PLATFORM {
-            game::Platform::Second
-        } else {
-            game::Platform::First
+        match self.as_view().rules {
+            crate::legacy::THIRD_PLATFORM.. => game::Platform::Third,
+            crate::legacy::SECOND_PLATFORM.. => game::Platform::Second,
+            _ => game::Platform::First,
         }
     }
 

@@ -246,7 +246,7 @@ impl State {
                     let before = self.version;
                     let outcome = first_time(self, setting, player);
                     if let Some((outcome, (_, session))) = outcome.zip(self.sessions.get_mut(&player)) {
-                        session.record(key, outcome);
+                        session.record(self.game.cell().platform(), key, outcome);
                     }
                     evident = self.version > before && self.sessions.contains_key(&player);
                     outcome
@@ -322,7 +322,7 @@ impl State {
         let (token, mut session) = self.sessions.remove(&player)?;
         let avatar = self.play(setting, by.map(|key| key.id), |game, effects| game.depart(player, to, effects));
         self.tokens.remove(&token);
-        by.inspect(|&key| session.record(key, self.saved()));
+        by.inspect(|&key| session.record(self.game.cell().platform(), key, self.saved()));
         session.crossings = session.crossings.saturating_add(1);
         if setting.planted.has(Bug::ForgetActionsAtBorder) {
             session.forget_actions();

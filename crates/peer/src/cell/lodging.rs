@@ -83,7 +83,7 @@ mod tests {
         for id in 0..RECORDED_ACTIONS as u64 {
             let saved = Outcome::Saved { cell: far, version: Version(1 << 34) };
             let sail = wire::encode(&Action::Sail { cell: far });
-            session.record(RequestKey::new(ActionId((1 << 50) + id), None, &sail), saved);
+            session.record(game::Platform::Third, RequestKey::new(ActionId((1 << 50) + id), None, &sail), saved);
         }
         let items: Vec<_> = (0..MAX_CARRIED as u64).map(item).collect();
         let (claims, digests) = (vec![(far, 1u64 << 32, [0u8; 4]); MAX_CLAIMS], vec![[0u8; 4]; MAX_REMEMBERED]);

@@ -2,13 +2,15 @@
 
 use std::net::SocketAddr;
 
+use game::Platform;
 use protocol::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, RendezvousPeer, World, encode};
 
 use super::{Fingerprint, Login, Ordinal, RequestKey};
 
-/// How many outcomes an avatar remembers. They cross every border with it, at about two dozen bytes each.
+/// An avatar remembers the outcomes of so many of its last actions, and of as many of its highest ids, which are mostly the same.
+/// They cross every border with it, at about two dozen bytes each.
 pub(crate) const RECORDED_ACTIONS: usize = 40;
 
 /// The purpose under which an earlier release signed some actions.
@@ -36,7 +38,7 @@ pub(crate) struct SessionRecord {
     pub addr: SocketAddr,
     pub via: Option<RendezvousPeer>,
     pub crossings: u64,
-    /// In the order of their ids.
+    /// The oldest first. Before [`Platform::Third`] they are in the order of their ids.
     pub(super) recent: Vec<Record>,
     pub(super) limits: Limits,
 }
@@ -106,23 +108,35 @@ impl SessionRecord {
     }
 
     pub fn last_action(&self) -> ActionId {
-        self.recent.last().map_or(ActionId(0), |record| record.id)
+        self.recent.iter().map(|record| record.id).max().unwrap_or(ActionId(0))
     }
 
     pub fn recall(&self, key: RequestKey) -> Recall {
-        match self.recent.binary_search_by_key(&key.id, |record| record.id).map(|at| &self.recent[at]) {
-            Ok(record) if key.matches(record.fingerprint) => Recall::Known(record.outcome),
-            Ok(_) => Recall::Known(Outcome::Refused { why: Refusal::IdTaken }),
-            Err(_) if Some(key.id) <= self.limits.forgotten => Recall::Known(Outcome::Unknown),
-            Err(_) => Recall::New,
+        match self.recent.iter().find(|record| record.id == key.id) {
+            Some(record) if key.matches(record.fingerprint) => Recall::Known(record.outcome),
+            Some(_) => Recall::Known(Outcome::Refused { why: Refusal::IdTaken }),
+            None if Some(key.id) <= self.limits.forgotten => Recall::Known(Outcome::Unknown),
+            None => Recall::New,
         }
     }
 
-    pub(super) fn record(&mut self, RequestKey { id, fingerprint, .. }: RequestKey, outcome: Outcome) {
-        let at = self.recent.partition_point(|record| record.id < id);
-        self.recent.insert(at, Record { id, fingerprint, outcome });
-        if self.recent.len() > RECORDED_ACTIONS {
-            self.limits.forgotten = Some(self.recent.remove(0).id);
+    pub(super) fn record(&mut self, platform: Platform, key: RequestKey, outcome: Outcome) {
+        let record = Record { id: key.id, fingerprint: key.fingerprint, outcome };
+        if platform < Platform::Third {
+            self.recent.insert(self.recent.partition_point(|it| it.id < key.id), record);
+            if self.recent.len() > RECORDED_ACTIONS {
+                self.limits.forgotten = Some(self.recent.remove(0).id);
+            }
+            return;
+        }
+        self.recent.push(record);
+        // An id below a forgotten one is never applied, so the highest stay too.
+        for at in (0..self.recent.len().saturating_sub(RECORDED_ACTIONS)).rev() {
+            let id = self.recent[at].id;
+            if self.recent.iter().filter(|it| it.id > id).count() >= RECORDED_ACTIONS {
+                self.recent.remove(at);
+                self.limits.forgotten = self.limits.forgotten.max(Some(id));
+            }
         }
     }
 
@@ -152,9 +166,9 @@ mod tests {
     #[test]
     fn a_retry_gets_the_first_outcome_whatever_the_order_of_ids() {
         let mut session = SessionRecord::new(Login::default(), NOWHERE);
-        session.record(say(5, "five"), saved(1));
+        session.record(Platform::Third, say(5, "five"), saved(1));
         assert_eq!(session.recall(say(3, "three")), Recall::New);
-        session.record(say(3, "three"), saved(2));
+        session.record(Platform::Third, say(3, "three"), saved(2));
 
         assert_eq!(session.recall(say(5, "five")), Recall::Known(saved(1)));
         assert_eq!(session.recall(say(3, "three")), Recall::Known(saved(2)));
@@ -165,9 +179,33 @@ mod tests {
     fn an_action_too_old_to_remember_is_unknown_and_never_new() {
         let mut session = SessionRecord::new(Login::default(), NOWHERE);
         for id in 0..=RECORDED_ACTIONS as u64 {
-            session.record(say(id, "hello"), saved(id));
+            session.record(Platform::Third, say(id, "hello"), saved(id));
         }
         assert_eq!(session.recall(say(0, "hello")), Recall::Known(Outcome::Unknown));
         assert_eq!(session.recall(say(1, "hello")), Recall::Known(saved(1)));
+    }
+
+    #[test]
+    fn each_of_the_last_actions_and_of_the_highest_ids_is_remembered_and_none_is_ever_new_again() {
+        for seed in 0..50 {
+            let (mut session, mut rng) = (SessionRecord::new(Login::default(), NOWHERE), wire::Rng::with_seed(seed));
+            let (mut clients, mut done) = ([0, 1000, 2000].map(|first| first + rng.u64(..900)), Vec::new());
+            for version in 0..600 {
+                // Each takes a long turn, or they take turns at random.
+                let client = if seed % 2 == 0 { 2 - version as usize / 70 % 3 } else { rng.usize(..3) };
+                clients[client] += 1;
+                let id = clients[client];
+                if session.recall(say(id, "hello")) == Recall::New {
+                    session.record(Platform::Third, say(id, "hello"), saved(version));
+                    done.push((id, version));
+                }
+                for (age, &(id, version)) in done.iter().rev().enumerate().take(2 * RECORDED_ACTIONS) {
+                    let is_high = || done.iter().filter(|it| it.0 > id).count() < RECORDED_ACTIONS;
+                    let expected = if age < RECORDED_ACTIONS || is_high() { saved(version) } else { Outcome::Unknown };
+                    assert_eq!(session.recall(say(id, "hello")), Recall::Known(expected), "{id}, with seed {seed}");
+                }
+                assert!(session.recent.len() <= 2 * RECORDED_ACTIONS);
+            }
+        }
     }
 }

@@ -29,7 +29,7 @@ use crate::cell::{Posting, tree};
 use crate::env::Env;
 use crate::message::{CellRequest, ChunkTalk, CopyTalk, Message, ModerationRequest, RouteTalk};
 use crate::net::Net;
-use crate::player::{Clearance, Player};
+use crate::player::{Answer, Clearance, Extent, Player};
 
 /// A player's read is served like the repair of a group that is down to this many voters.
 const URGENCY: usize = crate::sizes::SHED_FLOOR;
@@ -61,7 +61,7 @@ struct Inquiry {
     subject: Subject,
     serial: Tag,
     tries: usize,
-    /// Stale reads that were older than what has been shown.
+    /// Answers that were older than what has been shown.
     behind: usize,
     /// The coordinator, as a follower that was asked for the mailbox has named it.
     named: Option<PeerId>,
@@ -72,9 +72,9 @@ struct Inquiry {
 }
 
 impl Inquiry {
-    /// Who asked, and when.
-    fn asker(&self) -> (ClientId, Time) {
-        (self.client, Time(self.deadline.0.saturating_sub(DEADLINE.as_micros() as u64)))
+    fn answer(&self, extent: Extent, reply: Reply, read: Vec<Hash>) -> Answer {
+        let asked = Time(self.deadline.0.saturating_sub(DEADLINE.as_micros() as u64));
+        Answer { client: self.client, tag: self.tag, asked, cell: self.cell, extent, reply, read }
     }
 
     /// A follower hears of a commit only with the next entry, and so may lack a letter that was confirmed.
@@ -147,8 +147,22 @@ impl Inquiries {
     }
 
     pub fn on_audit(&mut self, net: &mut Net, player: &mut Player, serial: Tag, epoch: Epoch, audit: Box<Audit>) {
-        if let Some(inquiry) = self.close(|it| *it == Subject::Audit, serial, audit.cell) {
-            player.show_audit(net, inquiry.asker(), inquiry.tag, epoch, audit);
+        let is_answered = |it: &Inquiry| it.subject == Subject::Audit && (it.serial, it.cell) == (serial, audit.cell);
+        let Some(at) = self.open.iter().position(is_answered) else { return };
+        let (inquiry, extent) = (&self.open[at], Extent::new(epoch, audit.version, 0));
+        let answer = inquiry.answer(extent, Reply::Audit { tag: inquiry.tag, audit }, Vec::new());
+        self.show(net, player, at, answer);
+    }
+
+    fn show(&mut self, net: &mut Net, player: &mut Player, at: usize, answer: Answer) {
+        if player.show_answer(net, answer) {
+            self.open.remove(at);
+            return;
+        }
+        let inquiry = &mut self.open[at];
+        inquiry.behind += 1;
+        if inquiry.behind == 1 {
+            (inquiry.next, self.wake) = (net.now, Some(net.now));
         }
     }
 
@@ -196,14 +210,9 @@ impl Inquiries {
             || game.unseal(scene.private.clone(), net.me.id, &|sender| wire::Seal::between(&net.identity, sender));
         let Some(private) = net.identity.attempt(unseal) else { return };
         scene.private = private;
-        if player.show_from_afar(net, inquiry.asker(), inquiry.tag, proposals, scene, read) {
-            self.open.remove(at);
-            return;
-        }
-        inquiry.behind += 1;
-        if inquiry.behind == 1 {
-            (inquiry.next, self.wake) = (net.now, Some(net.now));
-        }
+        let extent = Extent::new(scene.epoch, scene.version, proposals);
+        let answer = inquiry.answer(extent, Reply::Peek { tag: inquiry.tag, scene }, read);
+        self.show(net, player, at, answer);
     }
 
     /// A visitor's page has answered, perhaps by opening the letters that a stale read had brought.

@@ -1,15 +1,15 @@
 //! What the player last saw, kept on disk in a small world, to be shown as stale when nobody else is there to ask.
 
-use protocol::{Audit, Reply, Scene, Tag};
+use protocol::Scene;
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, Epoch, Hash, Time, decode, encode};
+use wire::{Bytes, Hash, Time, decode, encode};
 
-use super::shown::Extent;
+use super::shown::Answer;
 use super::{Place, Player};
+use crate::SMALL_WORLD;
 use crate::disk::Record;
 use crate::env::Env;
 use crate::net::Net;
-use crate::{ClientId, SMALL_WORLD};
 
 /// Without its attachment.
 #[derive(Serialize, Deserialize)]
@@ -85,30 +85,15 @@ impl Player {
         self.viewers.shown.release(&mut env.net, &mut env.disk)
     }
 
-    /// Answers a `peek`, unless the scene is older than what has been shown.
-    pub fn show_from_afar(
-        &mut self,
-        net: &mut Net,
-        asker: (ClientId, Time),
-        tag: Tag,
-        proposals: u64,
-        scene: Box<Scene>,
-        read: Vec<Hash>,
-    ) -> bool {
+    /// Passes a host's answer on, unless it is older than what has been shown.
+    pub fn show_answer(&mut self, net: &mut Net, answer: Answer) -> bool {
         self.wake = net.now;
-        self.viewers.peek(net, asker, tag, proposals, scene, read)
+        self.viewers.answer(net, answer)
     }
 
     /// Those that were `read` in the answers which have been sent since the last call.
     pub fn take_letters_read(&mut self) -> Vec<Hash> {
         std::mem::take(&mut self.viewers.shown.letters_read)
-    }
-
-    /// An audit has a view too.
-    pub fn show_audit(&mut self, net: &mut Net, asker: (ClientId, Time), tag: Tag, epoch: Epoch, audit: Box<Audit>) {
-        self.wake = net.now;
-        self.viewers.shown.note(audit.cell, Extent::new(epoch, audit.version, 0));
-        self.viewers.shown.hold(net, asker, Reply::Audit { tag, audit }, Vec::new());
     }
 
     /// The avatar's private part, if it is in play or still on its way from where it was.

@@ -3,13 +3,16 @@
 //! A subscriber says what it has seen when it comes back. A client that only looks cannot, since it may be a new process
 //! each time. So its answer waits until the disk knows how far it went. So does every `peek`, since `seen` cannot speak of a mailbox,
 //! every audit and every stale look. What a subscriber is told meanwhile waits behind an answer that it would overtake.
+//!
+//! A host's answer passes only if it has all that was shown. On a busy island events outrun every answer, so one that comes too late
+//! keeps a *place* for the next: what its client is told meanwhile waits, and the next must have only what was shown until then.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use group::Era;
-use protocol::Reply;
+use protocol::{Reply, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Epoch, Hash, Time, Version, encode};
 
@@ -17,14 +20,13 @@ use crate::ClientId;
 use crate::disk::{Disk, Record, Waiter};
 use crate::net::Net;
 
-/// Cells that are remembered, and those of them that are written down. The longest unseen go first.
-pub(super) const MAX_SEEN: usize = 1024;
+/// Cells that are written down. The longest unseen go first.
 const MAX_WRITTEN: usize = 64;
 /// By then the disk counts as stalled, and the client is told so. A subscriber goes on seeing its cell.
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
 /// The libraries give up on a question after 15 s.
 const LONGEST_QUESTION: Duration = Duration::from_secs(14);
-/// No answer holds up for longer the news that a subscriber's view is stale.
+/// No answer holds up for longer the news that a subscriber's view is stale, and no place is kept for longer.
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(1);
 const MAX_HELD: usize = 256;
 
@@ -56,6 +58,11 @@ impl Extent {
         }
     }
 
+    /// For comparing it with what shows no mailbox.
+    fn without_letters(self) -> Self {
+        Self { proposals: 0, ..self }
+    }
+
     pub fn includes(self, other: Self) -> bool {
         self.with(other) == self
     }
@@ -63,9 +70,10 @@ impl Extent {
 
 #[derive(Default)]
 pub(super) struct Shown {
-    /// In this run, each with the turn at which it was last shown.
-    cells: BTreeMap<CellId, (Extent, u64)>,
-    turn: u64,
+    /// In this run. None is forgotten: a whole world's take a few megabytes.
+    cells: BTreeMap<CellId, Extent>,
+    /// Those of them that are to be written down, the latest first.
+    latest: VecDeque<CellId>,
     /// By earlier runs, the latest first. A session reply overrules these, since the cell may have been rolled back.
     earlier: Vec<(CellId, Extent)>,
     /// What was last written. It has fewer cells than memory does.
@@ -77,9 +85,40 @@ pub(super) struct Shown {
     pub letters_read: Vec<Hash>,
 }
 
+/// What a host has answered to a client's `peek`, `mailbox` or `audit`.
+pub(crate) struct Answer {
+    pub client: ClientId,
+    pub tag: Tag,
+    pub asked: Time,
+    pub cell: CellId,
+    pub extent: Extent,
+    pub reply: Reply,
+    /// The letters that count as shown once it is sent.
+    pub read: Vec<Hash>,
+}
+
+enum Content {
+    /// With its [`Extent::proposals`].
+    Reply(Reply, u64),
+    /// For the answer to that question, which must include this much.
+    Place(Tag, Extent),
+}
+
+impl Content {
+    fn reply(&self) -> Option<&Reply> {
+        if let Self::Reply(reply, _) = self { Some(reply) } else { None }
+    }
+
+    fn is_later_than(&self, cell: CellId, extent: Extent) -> bool {
+        let Self::Reply(reply, proposals) = self else { return false };
+        reach(reply)
+            .is_some_and(|(of, version)| of == cell && (version, *proposals) > (extent.version, extent.proposals))
+    }
+}
+
 struct Held {
     client: ClientId,
-    reply: Reply,
+    content: Content,
     /// The letters that count as shown once it is sent.
     read: Vec<Hash>,
     /// The one that it waits for, once there is one.
@@ -89,6 +128,24 @@ struct Held {
     is_in_the_way: bool,
 }
 
+impl Held {
+    /// It waits for no disk.
+    fn in_line(client: ClientId, content: Content, deadline: Time) -> Self {
+        Self { client, content, read: Vec::new(), batch: Some(0), deadline, is_in_the_way: true }
+    }
+
+    fn for_the_disk(net: &Net, (client, asked): (ClientId, Time), content: Content, read: Vec<Hash>) -> Self {
+        let deadline = (net.now + LONGEST_HOLD + net.slowness_of(net.me.id)).min(asked + LONGEST_QUESTION);
+        Self { client, content, read, batch: None, deadline, is_in_the_way: false }
+    }
+
+    fn withhold(self, net: &mut Net, why: &str) {
+        if let Content::Reply(reply, _) = self.content {
+            net.reply(self.client, withhold(reply, why));
+        }
+    }
+}
+
 impl Shown {
     pub fn recall(&mut self, earlier: Vec<(CellId, Extent)>) {
         self.recorded.clone_from(&earlier);
@@ -96,7 +153,7 @@ impl Shown {
     }
 
     pub fn in_this_run(&self, cell: CellId) -> Option<Extent> {
-        self.cells.get(&cell).map(|&(extent, _)| extent)
+        self.cells.get(&cell).copied()
     }
 
     pub fn ever(&self, cell: CellId) -> Extent {
@@ -111,49 +168,83 @@ impl Shown {
     pub fn note(&mut self, cell: CellId, extent: Extent) {
         self.has_news |= !self.ever(cell).includes(extent) || !extent_in(&self.recorded, cell).includes(extent);
         let extent = self.in_this_run(cell).unwrap_or_default().with(extent);
-        self.turn += 1;
-        self.cells.insert(cell, (extent, self.turn));
-        if self.cells.len() > MAX_SEEN {
-            let oldest = self.cells.values().map(|&(_, turn)| turn).min();
-            self.cells.retain(|_, (_, turn)| Some(*turn) != oldest);
+        self.cells.insert(cell, extent);
+        if self.latest.front() != Some(&cell) {
+            self.latest.retain(|&it| it != cell);
+            self.latest.push_front(cell);
+            self.latest.truncate(MAX_WRITTEN);
         }
     }
 
+    /// Whether a view of the cell has all that has been shown of it.
+    pub fn is_included_in(&self, cell: CellId, extent: Extent) -> bool {
+        extent.includes(self.ever(cell).without_letters())
+    }
+
+    /// Sends the answer on, unless it would take its client back. Then the question should be put again at once.
+    pub fn admit(&mut self, net: &mut Net, answer: Answer) -> bool {
+        let Answer { client, tag, asked, cell, extent, reply, read } = answer;
+        let place = self.held.iter().enumerate().find_map(|(at, held)| match held.content {
+            Content::Place(of, floor) if (held.client, of) == (client, tag) => Some((at, floor)),
+            _ => None,
+        });
+        let floor = place.map_or(self.ever(cell), |(_, floor)| floor);
+        if !extent.includes(if matches!(reply, Reply::Audit { .. }) { floor.without_letters() } else { floor }) {
+            if place.is_none() {
+                let place = Content::Place(tag, floor);
+                self.enqueue(net, self.held.len(), Held::in_line(client, place, net.now + LONGEST_HOLD_UP));
+            }
+            return false;
+        }
+        self.note(cell, extent);
+        let mut held = Held::for_the_disk(net, (client, asked), Content::Reply(reply, extent.proposals), read);
+        let mut at = self.held.len();
+        if let Some((place, _)) = place {
+            self.held.remove(place);
+            let is_later = |it: &Held| it.client == client && it.content.is_later_than(cell, extent);
+            at = place + self.held.range(place..).take_while(|it| !is_later(it)).count();
+            held.is_in_the_way = at < self.held.len();
+            if self.held.range(at..).any(|it| it.client == client && it.content.reply().is_some_and(is_stale_mark)) {
+                held.deadline = held.deadline.min(net.now + LONGEST_HOLD_UP);
+            }
+        }
+        self.enqueue(net, at, held);
+        true
+    }
+
     /// Sends the answer to what a client `asked` at that time, once the disk knows all that has been noted.
-    pub fn hold(&mut self, net: &mut Net, (client, asked): (ClientId, Time), reply: Reply, read: Vec<Hash>) {
-        let deadline = (net.now + LONGEST_HOLD + net.slowness_of(net.me.id)).min(asked + LONGEST_QUESTION);
-        self.enqueue(net, Held { client, reply, read, batch: None, deadline, is_in_the_way: false });
+    pub fn hold(&mut self, net: &mut Net, asker: (ClientId, Time), reply: Reply) {
+        self.enqueue(net, self.held.len(), Held::for_the_disk(net, asker, Content::Reply(reply, 0), Vec::new()));
     }
 
     /// Sends a subscriber what needs no disk. It must have its answers about a cell before anything later of it.
     pub fn tell(&mut self, net: &mut Net, client: ClientId, reply: Reply) {
         let due = match reply {
             _ if net.condition() == link::Condition::Sick => net.now,
-            Reply::Stale { why: Some(_), .. } => net.now + LONGEST_HOLD_UP,
+            _ if is_stale_mark(&reply) => net.now + LONGEST_HOLD_UP,
             _ => Time::NEVER,
         };
         let mut must_wait = false;
         for held in self.held.iter_mut().filter(|held| held.client == client) {
-            if reach(&held.reply).zip(reach(&reply)).is_some_and(|(old, new)| old.0 == new.0 && old.1 < new.1) {
-                (held.is_in_the_way, held.deadline) = (true, held.deadline.min(due));
+            let reaches = held.content.reply().and_then(reach).zip(reach(&reply));
+            held.is_in_the_way |= reaches.is_some_and(|(old, new)| old.0 == new.0 && old.1 < new.1);
+            if held.is_in_the_way {
+                (must_wait, held.deadline) = (true, held.deadline.min(due));
             }
-            must_wait |= held.is_in_the_way;
         }
         if must_wait {
-            self.enqueue(
-                net,
-                Held { client, reply, read: Vec::new(), batch: Some(0), deadline: Time::NEVER, is_in_the_way: true },
-            );
+            self.enqueue(net, self.held.len(), Held::in_line(client, Content::Reply(reply, 0), Time::NEVER));
         } else {
             net.reply(client, reply);
         }
     }
 
-    fn enqueue(&mut self, net: &mut Net, held: Held) {
-        self.held.push_back(held);
-        if let Some(Held { client, reply, .. }) = (self.held.len() > MAX_HELD).then(|| self.held.pop_front()).flatten()
+    fn enqueue(&mut self, net: &mut Net, at: usize, held: Held) {
+        self.held.insert(at, held);
+        if self.held.len() > MAX_HELD
+            && let Some(oldest) = self.held.pop_front()
         {
-            net.reply(client, withhold(reply, "too many requests are waiting; try again"));
+            oldest.withhold(net, "too many requests are waiting; try again");
         }
     }
 
@@ -164,9 +255,8 @@ impl Shown {
 
     /// Whether the news that a subscriber is in play waits behind an answer, which waits for the disk.
     pub fn holds_up_a_view(&self) -> bool {
-        self.held.iter().any(|held| {
-            matches!(held.reply, Reply::View { .. } | Reply::Resumed { .. } | Reply::Stale { why: None, .. })
-        })
+        let mut replies = self.held.iter().filter_map(|held| held.content.reply());
+        replies.any(|it| matches!(it, Reply::View { .. } | Reply::Resumed { .. } | Reply::Stale { why: None, .. }))
     }
 
     pub fn must_write(&self) -> bool {
@@ -175,10 +265,8 @@ impl Shown {
 
     pub fn write(&mut self, disk: &mut Disk) {
         if std::mem::take(&mut self.has_news) {
-            let mut latest = Vec::from_iter(&self.cells);
-            latest.sort_by_key(|(_, (_, turn))| Reverse(*turn));
             let earlier = self.earlier.iter().copied().filter(|(cell, _)| !self.cells.contains_key(cell));
-            let all = latest.into_iter().map(|(&cell, _)| (cell, self.ever(cell))).chain(earlier);
+            let all = self.latest.iter().map(|&cell| (cell, self.ever(cell))).chain(earlier);
             self.recorded = all.take(MAX_WRITTEN).collect();
             disk.put_casually(Record::Shown, encode(&self.recorded));
             self.written = disk.next();
@@ -195,16 +283,16 @@ impl Shown {
         unassigned.for_each(|held| held.batch = Some(self.written));
         let mut held_up = BTreeSet::new();
         for held in std::mem::take(&mut self.held) {
-            let is_durable = held.batch <= Some(disk.durable());
-            if held_up.contains(&held.client) || !is_durable && net.now < held.deadline {
+            let is_ready = held.batch <= Some(disk.durable()) && held.content.reply().is_some();
+            if held_up.contains(&held.client) || !is_ready && net.now < held.deadline {
                 held_up.extend(held.is_in_the_way.then_some(held.client));
                 self.held.push_back(held);
-            } else if is_durable {
-                net.reply(held.client, held.reply);
-                self.letters_read.extend(held.read);
-            } else {
+            } else if !is_ready {
                 let why = "this peer's disk is full or stalled, so it cannot note how far you have seen. Make room";
-                net.reply(held.client, withhold(held.reply, why));
+                held.withhold(net, why);
+            } else if let Content::Reply(reply, _) = held.content {
+                net.reply(held.client, reply);
+                self.letters_read.extend(held.read);
             }
         }
         self.held.iter().map(|held| held.deadline).filter(|&by| by > net.now).min().unwrap_or(Time::NEVER)
@@ -213,6 +301,10 @@ impl Shown {
 
 fn extent_in(record: &[(CellId, Extent)], cell: CellId) -> Extent {
     record.iter().find(|(of, _)| *of == cell).map(|&(_, extent)| extent).unwrap_or_default()
+}
+
+fn is_stale_mark(reply: &Reply) -> bool {
+    matches!(reply, Reply::Stale { why: Some(_), .. })
 }
 
 /// How far a reply shows which cell.
@@ -255,6 +347,15 @@ mod tests {
             assert_eq!(shown.has_news, is_news);
             shown.write(&mut disk);
         }
+    }
+
+    #[test]
+    fn no_number_of_other_cells_makes_it_forget_one() {
+        let (mut shown, at) = (Shown::default(), |version| Extent::new(Epoch(1), Version(version), 0));
+        for cell in 0..20_000 {
+            shown.note(CellId(cell), at(811));
+        }
+        assert_eq!([564, 811].map(|version| shown.is_included_in(CellId(0), at(version))), [false, true]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use group::Era;
 use protocol::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
 use wire::{CellId, Epoch, Tick, Time, Version};
 
-use super::shown::{Extent, MAX_SEEN, Shown};
+use super::shown::{Answer, Extent, Shown};
 use crate::feed::ReplicatedView;
 use crate::net::Net;
 use crate::{ClientId, Rare};
@@ -23,6 +23,8 @@ const EXPLAIN: Duration = Duration::from_secs(1);
 const GIVE_WARNING: Duration = Duration::from_millis(1500);
 const LOOK_DEADLINE: Duration = Duration::from_secs(10);
 const MAX_LOOKS: usize = 64;
+/// The cells of which a client may say how far it has seen them.
+const MAX_SEEN: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Viewers {
@@ -74,7 +76,7 @@ impl Showing<'_> {
     }
 
     fn is_behind(&self, shown: &Shown) -> bool {
-        !self.extent().includes(Extent { proposals: 0, ..shown.ever(self.position.cell) })
+        !shown.is_included_in(self.position.cell, self.extent())
     }
 }
 
@@ -113,26 +115,11 @@ impl Viewers {
         }
     }
 
-    /// Answers with a cell from afar, unless that would take the client back.
-    pub fn peek(
-        &mut self,
-        net: &mut Net,
-        (client, asked): (ClientId, Time),
-        tag: Tag,
-        proposals: u64,
-        scene: Box<Scene>,
-        read: Vec<wire::Hash>,
-    ) -> bool {
-        let position = Position { cell: scene.cell, version: scene.version };
-        let extent = Extent::new(scene.epoch, scene.version, proposals);
-        if !extent.includes(self.shown.ever(scene.cell))
-            || self.subscribers.get(&client).is_some_and(|it| is_behind(position, &it.seen))
-        {
-            return false;
-        }
-        self.shown.note(scene.cell, extent);
-        self.shown.hold(net, (client, asked), Reply::Peek { tag, scene }, read);
-        true
+    /// Passes a host's answer on, unless that would take the client back.
+    pub fn answer(&mut self, net: &mut Net, answer: Answer) -> bool {
+        let position = Position { cell: answer.cell, version: answer.extent.version };
+        !self.subscribers.get(&answer.client).is_some_and(|it| is_behind(position, &it.seen))
+            && self.shown.admit(net, answer)
     }
 
     /// Whether a subscriber has yet to be given a current view, and can still hope for one.
@@ -246,7 +233,7 @@ impl Viewers {
             if subscriber.is_some() && !matches!(&answer, Reply::Look { scene, .. } if scene.stale.is_some()) {
                 self.shown.tell(net, client, answer);
             } else {
-                self.shown.hold(net, (client, request.since), answer, Vec::new());
+                self.shown.hold(net, (client, request.since), answer);
             }
             false
         });

@@ -27,6 +27,8 @@ pub(crate) const AUTHORS: u16 = 18;
 pub(crate) const PACED_CHAT: u16 = 18;
 /// From these on, a cell is on [`game::Platform::Second`].
 pub(crate) const SECOND_PLATFORM: u16 = 19;
+/// From these on, it is on [`game::Platform::Third`].
+pub(crate) const THIRD_PLATFORM: u16 = 21;
 /// From these on, a patch leaves what is finished, may lower what it has raised, and lets no harvest use up a stored item.
 pub(crate) const SAFE_PATCHES: u16 = 19;
 /// From these on, a stall knows which items were paid to it.

@@ -84,6 +84,58 @@ fn on_a_sound_disk_each_peek_at_a_busy_island_is_answered_before_any_later_event
     assert_eq!(peeks, 20);
 }
 
+#[test]
+fn on_a_busy_island_every_question_is_answered_and_no_answer_goes_backward() {
+    for (peers, actions_a_second, questions_apart) in [(3, 30, 40), (5, 120, 7), (12, 240, 90)] {
+        let mut sim = Sim::of_game(
+            &rules::Driftmoor,
+            &format!("world.start = 'founded'\npeers.online = {peers}\nworld.cells_per_peer = {}", 1.0 / peers as f32),
+        );
+        sim.run_for(secs(60));
+        let (cell, everybody) = (wire::CellId(0), Vec::from_iter(sim.peers()));
+        for &peer in &everybody {
+            sim.tell(peer, Request::Subscribe { resume: None, seen: Vec::new() }.encode());
+        }
+        let mut asked = 0;
+        for step in 0..actions_a_second * 20 {
+            let walk = Action::Walk { to: rules::Spot { x: 120 + (step % 13) as u8, y: 128 } };
+            let walker = everybody[step as usize % peers];
+            sim.tell(walker, Request::act(ActionId(u64::from(step) + 1), walk, false).encode());
+            if step % (questions_apart * actions_a_second / 30) == 0 && step < actions_a_second * 7 {
+                asked += 1;
+                for &peer in &everybody {
+                    let question = match asked % 3 {
+                        0 => Request::Audit { tag: asked, cell },
+                        1 => Request::Peek { tag: asked, cell: Some(cell) },
+                        _ => Request::Mailbox { tag: asked, shown: Vec::new() },
+                    };
+                    sim.tell(peer, question.encode());
+                }
+            }
+            sim.run_for(secs(1) / actions_a_second);
+        }
+        for &peer in &everybody {
+            let (mut seen, mut answers) = (wire::Version(0), 0);
+            for reply in sim.take_replies(peer) {
+                let version = match reply.decode::<api::Driftmoor>() {
+                    Reply::Events { events, .. } => {
+                        seen = seen.max(events.last().map_or(seen, |it| it.version));
+                        continue;
+                    }
+                    Reply::Peek { scene, .. } => scene.version,
+                    Reply::Audit { audit, .. } => audit.version,
+                    Reply::Error { message, .. } => panic!("{peer:?} of {peers} was told: {message}"),
+                    _ => continue,
+                };
+                assert!(version >= seen, "{peer:?} of {peers} was shown {version:?} after {seen:?}");
+                (seen, answers) = (version, answers + 1);
+            }
+            assert_eq!(answers, asked, "{peer:?} of {peers}");
+            assert!(seen.0 > u64::from(actions_a_second) * 5, "the island was not busy: {seen:?}");
+        }
+    }
+}
+
 /// On a disk whose syncs take so long, the player asks, and a friend speaks just after. Returns the next second's replies.
 fn ask_during_chat(sim: &mut Sim, sync_ms: u32, id: u64, request: Request) -> Vec<Reply> {
     sim.condition(PLAYER, |it| it.fsync = secs(1) * sync_ms / 1000);
