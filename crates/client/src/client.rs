@@ -51,9 +51,9 @@ impl<D: Dialect> Client<D> {
         Self::start(Target::Fixed(address, None)).await
     }
 
-    /// Plays through a door, with no peer. It goes on through another if that one vanishes.
+    /// Plays through a door, with no peer. It logs in once, and goes on through another door if that one vanishes.
     pub async fn visiting(visit: crate::Visit) -> Result<Self, Error> {
-        Self::start(Target::Doors(Box::new(visit))).await
+        Self::start(Target::Doors(Box::new(visit.reloaded()))).await
     }
 
     async fn start(mut target: Target) -> Result<Self, Error> {
@@ -69,6 +69,7 @@ impl<D: Dialect> Client<D> {
             news: news.clone(),
             subscribed: false,
             unanswered: Default::default(),
+            reposted: Default::default(),
         };
         tokio::spawn(session.run(connection));
         let nonce = RandomState::new().hash_one(SystemTime::now());

@@ -84,6 +84,8 @@ pub struct Session<D: Dialect> {
     pub news: broadcast::Sender<ReplyIn<D>>,
     pub subscribed: bool,
     pub unanswered: BTreeMap<Ticket, (RequestIn<D>, oneshot::Sender<ReplyIn<D>>)>,
+    /// The posts that were sent on an earlier connection too.
+    pub reposted: Vec<Ticket>,
 }
 
 impl<D: Dialect> Session<D> {
@@ -117,9 +119,12 @@ impl<D: Dialect> Session<D> {
             let message = "the peer went away before it answered. Look at its status before you vouch again".into();
             let _ = asker.send(Reply::Error { tag: None, message });
         }
-        for (request, _) in self.unanswered.values_mut() {
-            if let Request::Act { retry, .. } = request {
-                *retry = true;
+        self.reposted.clear();
+        for (ticket, (request, _)) in &mut self.unanswered {
+            match request {
+                Request::Act { retry, .. } => *retry = true,
+                Request::Post { .. } => self.reposted.push(*ticket),
+                _ => {}
             }
             requests.send(request).await?;
         }
@@ -128,7 +133,8 @@ impl<D: Dialect> Session<D> {
         let mut heard = silent_since;
         loop {
             let owes = !self.unanswered.is_empty();
-            let is_current = self.sight.borrow().is_current();
+            // A visit minds its door's silence itself, and can tell that from a long reply on a slow line.
+            let is_current = self.sight.borrow().is_current() && !matches!(self.target, Target::Doors(_));
             tokio::select! {
                 reply = replies.recv() => {
                     (silent_since, heard) = (Instant::now(), Instant::now());
@@ -193,8 +199,13 @@ impl<D: Dialect> Session<D> {
         }
     }
 
-    fn deliver(&mut self, player: wire::PlayerId, reply: ReplyIn<D>) -> Result<(), Error> {
+    fn deliver(&mut self, player: wire::PlayerId, mut reply: ReplyIn<D>) -> Result<(), Error> {
         if let Some(ticket) = Ticket::of::<D>(&reply) {
+            if let Reply::Error { message, .. } = &mut reply
+                && self.reposted.contains(&ticket)
+            {
+                *message = format!("that may have been posted before the connection was lost. Its repeat failed: {message}");
+            }
             if let Some((_, asker)) = self.unanswered.remove(&ticket) {
                 let _ = asker.send(reply);
             }

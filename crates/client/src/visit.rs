@@ -1,13 +1,14 @@
 //! Playing through a door, as a visitor's page does, for bots and tests. Only doors on plain HTTP can be reached.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::{SinkExt, StreamExt};
 use protocol::Dialect;
-use protocol::visit::{DoorRefusal, FromDoor, PATH, ToDoor};
+use protocol::visit::{DoorRefusal, FromDoor, PART, PATH, PageLogin, ToDoor};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -31,7 +32,7 @@ const GONE_SILENT: &str = "the door has gone silent";
 /// Of a proxy's answer.
 const MAX_HEAD: usize = 16 << 10;
 
-/// A player without a peer. Clones share what is remembered from door to door.
+/// A player without a peer. Clones share what is remembered from door to door, and are one login.
 #[derive(Clone)]
 pub struct Visit {
     key: Identity,
@@ -39,11 +40,17 @@ pub struct Visit {
     name: String,
     proxy: Option<SocketAddr>,
     remembered: Arc<Mutex<Remembered>>,
+    /// Tells this login's connections from another's.
+    page: u64,
+    login: Arc<Mutex<PageLogin>>,
 }
 
+#[derive(Default)]
 struct Remembered {
     /// The next to be tried comes first.
     doors: VecDeque<DoorUrl>,
+    /// The caller's own choice. Any other is forgotten once the door in use does not trust it.
+    chosen: Vec<DoorUrl>,
     /// The last that fell silent in use.
     silent: Option<DoorUrl>,
     last_login: u32,
@@ -54,9 +61,13 @@ impl Visit {
     /// It begins at the invite's first door. In a guarded world the key must have [cost work](wire::Admission::find_identity).
     pub fn new(key: Identity, invite: Invite, name: &str) -> Self {
         let doors = invite.doors.iter().filter(|door| door.is_trusted).map(|door| door.url.clone()).collect();
-        let remembered =
-            Arc::new(Mutex::new(Remembered { doors, silent: None, last_login: 0, memory: Data::default() }));
-        Self { key, invite, name: name.into(), proxy: None, remembered }
+        let remembered = Arc::new(Mutex::new(Remembered { doors, ..Remembered::default() }));
+        Self { key, invite, name: name.into(), proxy: None, remembered, page: 0, login: Arc::default() }.reloaded()
+    }
+
+    /// As when its player loads the page again: the next connection logs in anew, and takes over from any other login.
+    pub fn reloaded(self) -> Self {
+        Self { page: RandomState::new().hash_one(self.page), login: Arc::default(), ..self }
     }
 
     /// It calls every door through this HTTP proxy.
@@ -66,7 +77,8 @@ impl Visit {
 
     /// It goes on from an earlier visit: with these doors, in this order, and with what the last one gave it to keep.
     pub fn remembering(self, doors: impl IntoIterator<Item = DoorUrl>, memory: Data) -> Self {
-        *self.remembered() = Remembered { doors: doors.into_iter().collect(), silent: None, last_login: 0, memory };
+        let chosen = Vec::from_iter(doors);
+        *self.remembered() = Remembered { doors: chosen.clone().into(), chosen, memory, ..Remembered::default() };
         self
     }
 
@@ -82,6 +94,10 @@ impl Visit {
 
     fn remembered(&self) -> MutexGuard<'_, Remembered> {
         self.remembered.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn login(&self) -> MutexGuard<'_, PageLogin> {
+        self.login.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Tries each door that it knows or hears of, once.
@@ -135,6 +151,13 @@ impl Visit {
         }
     }
 
+    fn trust_only(&self, doors: &[String]) {
+        self.learn(doors);
+        let Remembered { doors: known, chosen, .. } = &mut *self.remembered();
+        let in_use = known.front().cloned();
+        known.retain(|it| Some(it) == in_use.as_ref() || chosen.contains(it) || doors.contains(&it.to_string()));
+    }
+
     fn demote(&self, door: &DoorUrl) {
         let doors = &mut self.remembered().doors;
         doors.retain(|it| it != door);
@@ -157,6 +180,8 @@ impl Visit {
                 name: self.name.clone(),
                 last_login,
                 memory,
+                page: Some(self.page),
+                resumes: self.login().resume(),
             }
         };
         say(&mut socket, &visit).await?;
@@ -206,6 +231,7 @@ impl Visit {
         replies: &mpsc::UnboundedSender<Result<Message, Error>>,
     ) -> Result<(), Error> {
         let [mut heard, mut pulsed, mut lent] = [Instant::now(); 3];
+        let mut parts = String::new();
         loop {
             let message = tokio::select! {
                 biased;
@@ -225,6 +251,15 @@ impl Visit {
                 pulsed = heard;
                 say(&mut socket, &ToDoor::DoorPulse).await?;
             }
+            let text = message.to_text().unwrap_or_default();
+            if let Some(part) = text.strip_prefix(PART.0) {
+                parts += part;
+                continue;
+            }
+            let message = match text.strip_prefix(PART.1) {
+                Some(last) => Message::text(std::mem::take(&mut parts) + last),
+                None => message,
+            };
             match message.to_text().ok().filter(|text| text.starts_with(r#"{"type":"door_"#)) {
                 Some(text) => {
                     if let Some(answer) = self.hear(serde_json::from_str(text).map_err(lost)?)? {
@@ -239,16 +274,23 @@ impl Visit {
     fn hear(&self, message: FromDoor) -> Result<Option<ToDoor>, Error> {
         match message {
             FromDoor::DoorAsks { questions } => {
-                let mut remembered = self.remembered();
-                remembered.last_login =
-                    questions.iter().filter_map(|(_, it)| it.login()).fold(remembered.last_login, u32::max);
-                let answer = |question: &wire::Question| question.answer(&self.key).map(|it| Data(it.into()));
+                let (login, mut remembered) = (*self.login(), self.remembered());
+                let logins = questions.iter().filter_map(|(_, it)| it.login()).filter(|&it| login.allows(it));
+                remembered.last_login = logins.fold(remembered.last_login, u32::max);
+                let answer = |question: &wire::Question| {
+                    let is_allowed = question.login().is_none_or(|it| login.allows(it));
+                    question.answer(&self.key).filter(|_| is_allowed).map(|it| Data(it.into()))
+                };
                 return Ok(Some(ToDoor::DoorAnswers {
                     answers: questions.iter().map(|(id, it)| (*id, answer(it))).collect(),
                 }));
             }
-            FromDoor::DoorMemory { memory } => self.remembered().memory = memory,
-            FromDoor::DoorOthers { doors } => self.learn(&doors),
+            FromDoor::DoorMemory(kept) => {
+                self.login().note(&kept);
+                self.remembered().memory = kept.memory;
+            }
+            FromDoor::DoorCount { bytes } => return Ok(Some(ToDoor::DoorCount { bytes })),
+            FromDoor::DoorOthers { doors } => self.trust_only(&doors),
             FromDoor::DoorRefuses { why: DoorRefusal::Full | DoorRefusal::Closed, message } => {
                 return Err(Error::Lost(message));
             }

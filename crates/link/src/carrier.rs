@@ -28,8 +28,11 @@ const DOOR_SILENCE: Duration = Duration::from_millis(2500);
 const CARRIED_GAP: Duration = Duration::from_secs(1);
 /// UDP is back once so many knocks in a row are answered. A firewall may let the odd one through.
 const ANSWERS_TO_LEAVE: u8 = 3;
-/// The rest after each door has been tried in vain grows by this much, up to that.
-const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(10));
+/// The rest after each door has been tried in vain grows by this much, up to that. A door that has rebooted waits only a few
+/// seconds for those who may know its disk to be old.
+const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(1500));
+/// A door that seems to reach nobody gets the first of these, and each next twice as long. All the others may simply be away.
+const FAIR_TRIAL: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(32));
 /// Knocks that may still be answered.
 const REMEMBERED: usize = 16;
 
@@ -50,6 +53,8 @@ pub struct Carrier {
     /// Those of them that were given up in silence.
     timeouts: u32,
     knocks: Vec<SessionId>,
+    /// When the last door began to carry us, and how long it may lead nowhere.
+    trial: (Time, Duration),
     pub wake: Time,
 }
 
@@ -83,6 +88,7 @@ impl Carrier {
             failures: 0,
             timeouts: 0,
             knocks: Vec::new(),
+            trial: (Time(0), FAIR_TRIAL.0),
             wake: Time::NEVER,
         }
     }
@@ -148,6 +154,17 @@ impl Links {
             _ => self.carrier.give_up_call(now),
         }
         self.carrier.wake = now;
+    }
+
+    /// Our door answers, but seems to have lost the other peers.
+    pub fn try_another_door(&mut self, now: Time) {
+        let (since, patience) = self.carrier.trial;
+        if let Some(door) = self.answering_door().filter(|_| self.carrier.doors.len() > 1 && now - since >= patience) {
+            let has_served = self.last_heard_beyond(door.id) > Some(since);
+            self.carrier.trial.1 = if has_served { FAIR_TRIAL.0 } else { (2 * patience).min(FAIR_TRIAL.1) };
+            self.carrier.give_up_door(now, door);
+            self.carrier.wake = now;
+        }
     }
 
     /// The door through which all of this peer's sessions go.
@@ -242,6 +259,7 @@ impl Links {
         tracing::info!("no UDP gets through, so this peer plays through the door of {:.8}", door.id);
         self.carrier.state = State::Carried { door, heard: now, udp_answers: 0, awaits_udp: false };
         (self.carrier.failures, self.carrier.timeouts, self.carrier.wake) = (0, 0, now + CARRIED_GAP);
+        self.carrier.trial.0 = now;
         let dialled = self.table.select(|link| link.is_partner() || link.used_at.is_some() && !link.is_cold(now));
         self.transport.go_through(now, door, |peer| Some(self.table.get(peer)?.contact));
         self.outputs.extend(self.transport.reset_by.drain(..).map(Output::Reset));

@@ -41,8 +41,10 @@ impl Links {
         self.table.iter().map(|(_, link)| link).find(is_it).map(|link| link.contact)
     }
 
-    pub fn last_heard_but(&self, peer: PeerId) -> Option<Time> {
-        self.table.iter().filter(|(_, link)| link.id() != peer).filter_map(|(_, link)| link.heard_at).max()
+    /// When anybody was last heard whom this door can reach only by UDP.
+    pub fn last_heard_beyond(&self, door: PeerId) -> Option<Time> {
+        let is_beyond = |link: &&Link| link.id() != door && !link.id().is_visitor() && !wire::is_carried(link.contact.addr);
+        self.table.iter().map(|(_, link)| link).filter(is_beyond).filter_map(|link| link.heard_at).max()
     }
 
     /// Tells everybody with whom this visitor has a session that its loan has been renewed.

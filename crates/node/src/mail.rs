@@ -46,8 +46,10 @@ pub struct Doorstep {
 }
 
 impl Doorstep {
-    pub fn doors_for_visitors(&self) -> impl Iterator<Item = &wire::DoorUrl> {
-        self.doors.iter().filter(|door| door.is_trusted).map(|door| &door.url)
+    /// Those that this peer trusts, and those that are run by somebody above the visitor.
+    pub fn doors_for(&self, visitor: Option<&wire::Lineage>) -> Vec<String> {
+        let is_trusted = |door: &&wire::Door| door.is_trusted || visitor.is_some_and(|it| it.passes_through(door.peer.id));
+        self.doors.iter().filter(is_trusted).map(|door| door.url.to_string()).collect()
     }
 }
 
@@ -174,9 +176,13 @@ impl Outbox {
         (Self { json, queue, room: Arc::new(Semaphore::new(bytes)), overflow, writer, unsent, last_word }, replies)
     }
 
+    pub fn text_of(&self, reply: Reply) -> String {
+        (self.json.write)(reply)
+    }
+
     /// It waits here until it is sent. Once one reply has not fitted, none is taken, so that the client never sees a gap.
     pub fn push(&self, reply: Reply) {
-        self.push_text((self.json.write)(reply));
+        self.push_text(self.text_of(reply));
     }
 
     pub fn push_text(&self, json: String) {

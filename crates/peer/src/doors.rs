@@ -33,13 +33,23 @@ const GONE_FOR: std::time::Duration = std::time::Duration::from_secs(600);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Known {
+    /// Its `is_trusted` says only that the address is its own, by its own word or the invite's.
     door: Door,
+    /// Another door that has named this address as a trusted one's.
+    #[serde(skip)]
+    told_by: Option<PeerId>,
     /// When it last spoke for itself, in seconds since 1970. Zero for hearsay, and for one that has restarted since.
     heard: u32,
     round_trip_ms: Option<u16>,
 }
 
 impl Known {
+    /// Judged by today's order and lineages.
+    fn is_trusted(&self, net: &Net) -> bool {
+        let is_genuine = self.door.is_trusted || self.told_by.is_some_and(|teller| Doors::is_trusted(net, teller));
+        is_genuine && Doors::is_trusted(net, self.door.peer.id)
+    }
+
     /// A door of another home has an address that leads elsewhere from here.
     fn is_in_reach(&self, net: &Net) -> bool {
         let ip = self.door.peer.contact().addr.ip();
@@ -49,7 +59,7 @@ impl Known {
 
 /// As if each had been heard at the start of the next run.
 pub(crate) fn record_of(doors: Vec<(Door, std::time::Duration)>) -> wire::Bytes {
-    let known = |(door, round_trip)| Known { door, heard: u32::MAX, round_trip_ms: Some(in_ms(round_trip)) };
+    let known = |(door, round_trip)| Known { door, told_by: None, heard: u32::MAX, round_trip_ms: Some(in_ms(round_trip)) };
     encode(&Vec::from_iter(doors.into_iter().take(MAX_KNOWN).map(known)))
 }
 
@@ -75,7 +85,7 @@ impl Doors {
         let date = env.net.date().as_secs() as u32;
         doors.known.iter_mut().for_each(|known| known.heard = known.heard.min(date));
         for door in invited {
-            doors.learn(env, door.clone(), false);
+            doors.learn(env, door.clone(), None);
         }
         doors.tell_the_links(&mut env.net);
         doors
@@ -89,7 +99,7 @@ impl Doors {
     pub fn all(&self, net: &Net) -> impl Iterator<Item = Door> {
         let own = self.own.clone().map(|url| Door { peer: net.me.into(), url, is_trusted: true });
         let others = self.known.iter().filter(|it| !net.lineages.is_expelled(it.door.peer.id) && it.is_in_reach(net));
-        own.into_iter().chain(others.map(|it| it.door.clone()))
+        own.into_iter().chain(others.map(|it| Door { is_trusted: it.is_trusted(net), ..it.door.clone() }))
     }
 
     pub fn for_an_invite(&self, net: &Net) -> Vec<Door> {
@@ -121,15 +131,12 @@ impl Doors {
 
     pub fn on_told(&mut self, env: &mut Env, from: Contact, doors: Vec<Door>) {
         let is_door = doors.first().is_some_and(|door| door.peer.id == from.id);
-        let trusts_teller = is_door && Self::is_trusted(&env.net, from.id);
         let lacks_some = self.known.iter().any(|known| doors.iter().all(|it| it.peer.id != known.door.peer.id));
         for door in doors.into_iter().take(1 + 2 * TOLD).filter(|door| door.url.is_valid()) {
-            let is_first_hand = door.peer.id == from.id;
             if self.own.is_some() && door.peer.id != env.net.me.id {
                 self.tell(&mut env.net, &door.peer.contact());
             }
-            let is_trusted = trusts_teller && (is_first_hand || door.is_trusted);
-            self.learn(env, Door { is_trusted, ..door }, is_first_hand);
+            self.learn(env, door, Some(from.id));
         }
         if is_door && lacks_some {
             self.tell(&mut env.net, &from);
@@ -144,16 +151,21 @@ impl Doors {
                 || net.lineages.bans.staff().is_some_and(|staff| staff.includes(key))
         };
         let inviter = net.lineage(door).and_then(Lineage::inviter).map(Lineage::peer);
-        is_above(door)
-            || net.overlay.len() < SMALL_WORLD
+        let is_guest = || net.overlay.len() < SMALL_WORLD
                 && net.lineages.screening_of(door) == Screening::None
-                && inviter.is_some_and(is_above)
+                && inviter.is_some_and(is_above);
+        !net.lineages.is_expelled(door) && (is_above(door) || is_guest())
     }
 
-    fn learn(&mut self, env: &mut Env, mut door: Door, is_first_hand: bool) {
+    /// Without a `teller`, it is from the invite.
+    fn learn(&mut self, env: &mut Env, mut door: Door, teller: Option<PeerId>) {
         let (net, id) = (&mut env.net, door.peer.id);
+        let is_first_hand = teller == Some(id);
+        let told_by = teller.filter(|&it| !is_first_hand && door.is_trusted && Self::is_trusted(net, it));
+        door.is_trusted = is_first_hand || door.is_trusted && teller.is_none();
         let old = self.known.iter().position(|it| it.door.peer.id == id);
-        if id == net.me.id || !is_first_hand && old.is_some_and(|at| self.known[at].heard > 0 || !door.is_trusted) {
+        let is_better = |old: &Known| is_first_hand || old.heard == 0 && (door.is_trusted || told_by.is_some());
+        if id == net.me.id || old.is_some_and(|at| !is_better(&self.known[at])) {
             return;
         }
         let old = old.map(|at| self.known.remove(at));
@@ -161,7 +173,7 @@ impl Doors {
         let is_news = old.as_ref().is_none_or(|old| old.door != door || old.heard == 0);
         let round_trip_ms = net.links.rough_rtt(id).map(in_ms);
         let heard = if is_first_hand { net.date().as_secs().max(1) as u32 } else { 0 };
-        self.known.push(Known { door, heard, round_trip_ms });
+        self.known.push(Known { door, told_by, heard, round_trip_ms });
         self.rank(net);
         if is_news {
             env.disk.put_casually(Record::Doors, encode(&self.known));
@@ -171,7 +183,7 @@ impl Doors {
 
     fn rank(&mut self, net: &mut Net) {
         // No number of strangers' doors can push out those for visitors.
-        self.known.sort_by_key(|it| (!it.door.is_trusted, Reverse(it.heard)));
+        self.known.sort_by_key(|it| (!it.is_trusted(net), Reverse(it.heard)));
         self.known.truncate(if self.own.is_some() { MAX_KNOWN_BY_A_DOOR } else { MAX_KNOWN });
         let latest = self.known.iter().map(|it| it.heard).max().unwrap_or(0);
         self.known.sort_by_key(|it| (latest - it.heard > STALE, it.round_trip_ms.unwrap_or(u16::MAX)));

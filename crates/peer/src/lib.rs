@@ -72,6 +72,6 @@ pub use io::{
 pub use link::{DoorCall, MAX_DATAGRAM, Usage};
 pub use message::respell;
 pub use peer::trace::{ActionKey, Gist};
-pub use peer::visitor::{visitors_memory, visitors_records};
+pub use peer::visitor::{Visit, visitors_memory, visitors_records};
 pub use peer::{Peer, hostile};
 pub use sizes::{LARGE_WORLD, SMALL_WORLD};

@@ -4,8 +4,11 @@ use serde::{Deserialize, Serialize};
 use wire::{Data, Hash, PeerId, PlayerId, Question};
 
 pub const PATH: &str = "/door/visit";
-/// A visitor's lineage at its longest, and some hundreds of muted players.
-pub const MAX_MEMORY: usize = 48 << 10;
+/// A visitor's lineage at its longest, and all the players whom it can mute.
+pub const MAX_MEMORY: usize = 64 << 10;
+/// A long message for a [page that has a name](ToDoor::DoorVisit::page) comes in parts, so that a slow line is never silent.
+/// Each begins with the first of these, but for the last. Short messages may come in between.
+pub const PART: (char, char) = ('+', '.');
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -31,16 +34,39 @@ pub enum FromDoor {
     DoorAsks {
         questions: Vec<(Hash, Question)>,
     },
-    /// The welcome's list again, since it has come to know another.
+    /// All that it would now trust with this visitor. The page forgets any other.
     DoorOthers {
         doors: Vec<String>,
     },
-    /// For the page to bring along next time.
-    DoorMemory {
-        memory: Data,
+    /// It comes ahead of any reply that rests on it.
+    DoorMemory(Kept),
+    /// The page sends it back. The door sends little more until then, so that what is urgent waits behind little.
+    DoorCount {
+        bytes: u64,
     },
     /// After half a second in which it has said nothing else.
     DoorPulse,
+}
+
+/// What a page keeps for its peer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Kept {
+    /// For every later visit.
+    pub memory: Data,
+    /// The number of this page's login, once a cell has taken it. It lasts until the page is loaded again.
+    #[serde(default)]
+    pub login: Option<u32>,
+    /// The invite of this visit has admitted the player, and so is worth keeping.
+    #[serde(default)]
+    pub has_used_invite: bool,
+}
+
+/// A page goes on with the login that it has, and takes over from no later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resumption {
+    pub login: u32,
+    /// From 1, and higher at each visit.
+    pub reconnects: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,11 +74,11 @@ pub enum FromDoor {
 pub enum DoorRefusal {
     /// Try another door.
     Full,
-    /// The same, since this one is out of the world, too old for it, or run by this very key.
+    /// The same, since this one is out of the world, or too old for it.
     Closed,
     /// No other door would do better. Tell the player.
     Unfit,
-    /// The same player has come again, by another connection.
+    /// The same page has come again, by a later connection.
     Replaced,
 }
 
@@ -71,6 +97,14 @@ pub enum ToDoor {
         last_login: u32,
         #[serde(default)]
         memory: Data,
+        /// Drawn when the page is loaded. Pages of earlier releases have none.
+        #[serde(default)]
+        page: Option<u64>,
+        #[serde(default)]
+        resumes: Option<Resumption>,
+    },
+    DoorCount {
+        bytes: u64,
     },
     DoorRenew {
         loan: SignedLoan,
@@ -80,6 +114,28 @@ pub enum ToDoor {
         answers: Vec<(Hash, Option<Data>)>,
     },
     DoorPulse,
+}
+
+/// The page's side of [`Resumption`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PageLogin(Option<Resumption>);
+
+impl PageLogin {
+    pub fn note(&mut self, kept: &Kept) {
+        self.0 = self.0.or(kept.login.map(|login| Resumption { login, reconnects: 0 }));
+    }
+
+    /// For the next visit.
+    pub fn resume(&mut self) -> Option<Resumption> {
+        let held = self.0.as_mut()?;
+        held.reconnects += 1;
+        Some(*held)
+    }
+
+    /// Whether a door may have the login with this number signed.
+    pub fn allows(self, login: u32) -> bool {
+        self.0.is_none_or(|held| held.login == login)
+    }
 }
 
 /// For the key in the welcome.

@@ -58,6 +58,11 @@ type Reply<D extends Dialect> = Spoken<Api.Reply, D>;
 type Answer<Type, D extends Dialect> = Spoken<Extract<Api.Reply, { type: Type }>, D>;
 type Question<D extends Dialect> = Spoken<Extract<Api.Request, { tag: number }>, D>;
 
+interface Asked<D extends Dialect> {
+  request: Request<D>;
+  answer: (reply: Reply<D>) => void;
+}
+
 /** A player's hands and eyes, in any game: one subscription, on a connection that is made again whenever it ends. */
 export class CoreClient<D extends Dialect> {
   readonly sight: CoreSight<D>;
@@ -74,8 +79,10 @@ export class CoreClient<D extends Dialect> {
   private readonly nonce = drawNonce();
   private lastAction = 0;
   private lastTag = 0;
-  /** Each is sent again on a new connection, oldest first, until it is answered or its asker gives up. */
-  private readonly unanswered = new Map<string, { request: Request<D>; answer: (reply: Reply<D>) => void }>();
+  /** How many have been greeted. */
+  private connections = 0;
+  /** Each is sent again on a new connection, actions by their ids, until it is answered or its asker gives up. */
+  private readonly unanswered = new Map<string, Asked<D>>();
   private readonly listeners: { [Name in keyof News<D>]: Set<News<D>[Name]> } = {
     change: new Set(),
     event: new Set(),
@@ -161,6 +168,7 @@ export class CoreClient<D extends Dialect> {
     { patienceMs = PATIENCE_MS, signal }: Pick<ActOptions, "patienceMs" | "signal"> = {},
   ): Promise<PostedIn<D>> {
     const [nonce, firstTag] = [drawNonce(), this.lastTag + 1];
+    const firstConnection = this.connections + Number(!this.connected);
     for (
       const deadline = performance.now() + patienceMs;
       !this.closed && !signal?.aborted && performance.now() < deadline;
@@ -169,8 +177,9 @@ export class CoreClient<D extends Dialect> {
       const request = { type: "post" as const, tag, to, action, nonce };
       const reply = await this.ask(`question ${tag}`, request, Math.min(PATIENCE_MS, deadline - performance.now()));
       if (reply?.type === "posted") return reply.breach ? { against_rules: { why: reply.breach } } : "posted";
+      const isOnlyCopy = tag === firstTag && this.connections === firstConnection;
       if (reply?.type === "error" && reply.message === refusals.on_probation)
-        return tag === firstTag ? { refused: { why: "on_probation" } } : "unknown";
+        return isOnlyCopy ? { refused: { why: "on_probation" } } : "unknown";
       await this.pause();
     }
     return "unknown";
@@ -310,7 +319,7 @@ export class CoreClient<D extends Dialect> {
   }
 
   /** An action is a retry from its second sending on. */
-  private put(asked: { request: Request<D> }): void {
+  private put(asked: Asked<D>): void {
     this.send(asked.request);
     if (asked.request.type === "act") asked.request = { ...asked.request, retry: true };
   }
@@ -329,7 +338,8 @@ export class CoreClient<D extends Dialect> {
     this.socket.onmessage = ({ data }) => {
       clearTimeout(this.silence);
       this.silence = setTimeout(() => this.scene?.stale === null && this.hangUp(), SILENCE_MS);
-      this.hear(JSON.parse(data));
+      // An empty one shows that a long message is on its way.
+      if (data) this.hear(JSON.parse(data));
     };
     this.socket.onclose = () => this.hangUp();
     // A close always follows.
@@ -377,8 +387,11 @@ export class CoreClient<D extends Dialect> {
     }
     if (this.trouble) return this.close();
     [this.hello, this.connected] = [hello, true];
+    this.connections++;
     this.send(this.sight.subscription());
-    this.unanswered.forEach((asked) => this.put(asked));
+    // A retry has gone to the end of the map, but keeps its place among the actions.
+    const place = ({ request }: Asked<D>) => (request.type === "act" ? request.id : Number.MAX_SAFE_INTEGER);
+    [...this.unanswered.values()].sort((one, other) => place(one) - place(other)).forEach((asked) => this.put(asked));
   }
 }
 

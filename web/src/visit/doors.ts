@@ -1,6 +1,6 @@
 /** A visitor's way to the world: one door at a time, which looks to a `Client` like a peer's socket. See `docs/RUNNING-A-WORLD.md`. */
 
-import type { Socket } from "@driftmoor/client";
+import { drawNonce, type Socket } from "@driftmoor/client";
 import type { Key } from "./key";
 import { answer, lend, type Question } from "./lender";
 
@@ -16,6 +16,8 @@ const [PULSE_MS, RENEW_MS] = [5000, 60_000];
 const SPREAD = 3;
 const SAMPLED = 6;
 const MOST_DOORS = 24;
+/** A long message comes in parts, so that a slow line is never silent. Each begins with one of these. */
+const [PART, LAST_PART] = ["+", "."];
 
 export interface Welcome {
   type: "door_welcome";
@@ -32,20 +34,25 @@ type FromDoor =
   | { type: "door_refuses"; why: "full" | "closed" | "unfit" | "replaced"; message: string }
   | { type: "door_asks"; questions: [string, Question][] }
   | { type: "door_others"; doors: string[] }
-  | { type: "door_memory"; memory: string }
+  | { type: "door_memory"; memory: string; login?: number | null; has_used_invite?: boolean }
+  | { type: "door_count"; bytes: number }
   | { type: "door_pulse" };
 
 /** All that a visitor has of one world, beside the key. */
 export interface Ticket {
   world: string;
   invite: string;
+  /** From a later link. It takes the place of `invite` only once it has let the player in. */
+  newInvite?: string;
   name: string;
-  /** In the order in which they are tried. Each was named by the link, or by a door that was. */
+  /** In the order in which they are tried. Each was named by the link, or is trusted by the last door in use. */
   doors: string[];
-  /** The highest that has been signed. The next is above it, and so fences every door that has one. */
+  /** The highest that has been signed. A page that is loaded logs in above it, and so fences every door that has one. */
   lastLogin: number;
   memory: string;
 }
+
+const hasTwoInvites = ({ invite, newInvite = invite }: Ticket) => newInvite !== invite;
 
 export interface Reached {
   url: string;
@@ -133,6 +140,12 @@ export class Doors {
   trouble: { message: string; isFinal: boolean } | null = null;
   /** The last door that was lost in use. */
   lost: string | null = null;
+  /** Why the link that was just opened has been dropped for the one that was kept. */
+  whyLinkFailed: string | null = null;
+  /** Tells this page's visits from another tab's. */
+  readonly page = drawNonce();
+  /** Once a cell has taken this page's login, each visit goes on with that, and takes over from no later one. */
+  held: { login: number; reconnects: number } | null = null;
 
   constructor(readonly options: Options) {}
 
@@ -180,6 +193,7 @@ class Line implements Socket {
   private wokeAt = 0;
   private pulsedAt = 0;
   private lentAt = 0;
+  private parts = "";
   /** Of the doors that were full or closed. */
   private readonly refusals = new Map<string, string>();
 
@@ -210,13 +224,15 @@ class Line implements Socket {
       // Or a full door would be asked four times a second.
       return void setTimeout(() => this.end(), 500 + Math.random() * 1000);
     }
-    this.at = at;
+    [this.at, this.parts] = [at, ""];
     this.doors.learn(at.url, at.welcome.doors);
-    at.socket.onmessage = ({ data }) => this.hear(at, data);
+    at.socket.onmessage = ({ data }) => this.receive(at, data);
     at.socket.onclose = () => this.giveUp(at);
-    const { invite, name, lastLogin, memory } = ticket;
-    const loan = lend(key, ticket.world, at.welcome.key);
-    this.say({ type: "door_visit", player: key.player, loan, invite, name, last_login: lastLogin, memory });
+    const [{ page, held }, { name, lastLogin, memory }] = [this.doors, ticket];
+    if (held) held.reconnects++;
+    const [loan, invite] = [lend(key, ticket.world, at.welcome.key), ticket.newInvite ?? ticket.invite];
+    const visit = { player: key.player, loan, invite, name, last_login: lastLogin, memory, page, resumes: held };
+    this.say({ type: "door_visit", ...visit });
     this.pulsedAt = this.lentAt = Date.now();
     this.awaitPulse(at);
     document.addEventListener("visibilitychange", this.onWaking);
@@ -275,18 +291,38 @@ class Line implements Socket {
     this.silence = setTimeout(() => (this.silence = setTimeout(() => this.giveUp(at), 50)), SILENCE_MS);
   }
 
-  private hear(at: Reached, text: string): void {
-    const { ticket, key, onChange } = this.doors.options;
+  private receive(at: Reached, text: string): void {
     this.awaitPulse(at);
     this.keepUp(at);
+    if (text.startsWith(PART)) {
+      this.parts += text.slice(1);
+      this.passOn("");
+    } else if (text.startsWith(LAST_PART)) {
+      const whole = this.parts + text.slice(1);
+      this.parts = "";
+      this.hear(at, whole);
+    } else {
+      this.hear(at, text);
+    }
+  }
+
+  private passOn(data: string): void {
+    (this.onmessage as ((event: { data: string }) => void) | null)?.({ data });
+  }
+
+  private hear(at: Reached, text: string): void {
+    const { ticket, key, onChange } = this.doors.options;
     const message = text.startsWith('{"type":"door_') ? parse(text) : null;
     if (!message) {
       this.isInUse = true;
       this.isLoggedIn ||= text.startsWith('{"type":"events"');
-      (this.onmessage as ((event: { data: string }) => void) | null)?.({ data: text });
+      this.passOn(text);
+    } else if (message.type === "door_count") {
+      this.say(message);
     } else if (message.type === "door_asks") {
       const allows = (login: number) => {
-        const isAllowed = !this.isLoggedIn || login <= ticket.lastLogin;
+        const { held } = this.doors;
+        const isAllowed = held ? login === held.login : !this.isLoggedIn || login <= ticket.lastLogin;
         if (isAllowed) ticket.lastLogin = Math.max(ticket.lastLogin, login);
         return isAllowed;
       };
@@ -294,10 +330,13 @@ class Line implements Socket {
       onChange();
       this.say({ type: "door_answers", answers });
     } else if (message.type === "door_others") {
+      ticket.doors = [];
       this.doors.learn(at.url, message.doors);
       onChange();
     } else if (message.type === "door_memory") {
       ticket.memory = message.memory;
+      if (typeof message.login === "number") this.doors.held ??= { login: message.login, reconnects: 0 };
+      if (message.has_used_invite) [ticket.invite, ticket.newInvite] = [ticket.newInvite ?? ticket.invite, undefined];
       onChange();
     } else if (message.type === "door_refuses" && (message.why === "full" || message.why === "closed")) {
       if (this.isInUse) return this.giveUp(at);
@@ -305,6 +344,10 @@ class Line implements Socket {
       this.leave();
       this.doors.demote(at.url);
       void this.connect();
+    } else if (message.type === "door_refuses" && message.why === "unfit" && hasTwoInvites(ticket)) {
+      [this.doors.whyLinkFailed, ticket.newInvite] = [message.message, undefined];
+      this.doors.set(null);
+      this.end();
     } else if (message.type === "door_refuses") {
       this.doors.set(null, { message: message.message, isFinal: true });
       this.end();

@@ -3,7 +3,7 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { Doors, Welcome } from "./doors";
-import { isKeySaved, isLost, read, write } from "./kept";
+import { isKeySaved, isLost, write } from "./kept";
 import { Key } from "./key";
 
 const whose = ({ name, door }: Welcome) => `${name ? `${name}’s` : "a"} door (${door.slice(0, 8)})`;
@@ -81,7 +81,7 @@ export function KeyPanel({ doors, onKey }: { doors: Doors; onKey: (key: Key) => 
     );
   }
   const saved = () => {
-    write("savedKey", read("key")!);
+    write("savedKey", key.text);
     setSaved(true);
   };
   const link = `${location.origin}/#${ticket.invite}`;
@@ -116,6 +116,9 @@ export function KeyPanel({ doors, onKey }: { doors: Doors; onKey: (key: Key) => 
         On another device, open your link and choose <b>I already have a key</b>. To install the game, give the file to{" "}
         <code>driftmoor key import</code>, and join with your link.
       </p>
+      {doors.whyLinkFailed && (
+        <p>The link that you have just opened does not work, so the one above is your earlier link.</p>
+      )}
       {doors.at && (
         <small>
           You are playing through {whose(doors.at.welcome)}, at {doors.at.url}.

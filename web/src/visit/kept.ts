@@ -41,6 +41,31 @@ export function keptKey(): Key | null {
 
 export const isKeySaved = (): boolean => read("savedKey") === read("key");
 
+/** Plays under this key from the next load on. It throws if that would lose the key that is kept. */
+export function adopt(key: Key): void {
+  const isAnother = read("key") !== key.text;
+  if (isAnother && read("key") !== null && !isKeySaved())
+    throw new Error(
+      "That would replace the only copy of the key that this browser has. Load this page again, and save that first.",
+    );
+  const ticket = read("ticket");
+  if (isAnother && ticket) write("ticket", { ...ticket, name: "", lastLogin: 0, memory: "" });
+  write("key", key.text);
+  write("savedKey", key.text);
+}
+
+/**
+ * Stores it, and says whether it has. It does not replace that of another key, that of a tab which has logged in since, or that
+ * of another world before its own link has been seen to work.
+ */
+export function keepTicket(key: Key, ticket: Ticket): boolean {
+  const kept = read("ticket");
+  const isBetter = kept?.world === ticket.world ? kept.lastLogin <= ticket.lastLogin : !kept || !ticket.newInvite;
+  const isKept = isBetter && read("key") === key.text;
+  if (isKept) write("ticket", ticket);
+  return isKept;
+}
+
 /** Stands in for the socket on which a peer keeps a page's preferences. */
 export function openPreferences(): Socket {
   const tell = () => {

@@ -11,7 +11,7 @@ import { Splash } from "../ui/notices";
 import { Doors, findNearest, reach, type Ticket, type Welcome } from "./doors";
 import { drawKey } from "./drawing";
 import { Entrance, KeyPanel, Notice } from "./forms";
-import { isKeySaved, isLost, keptKey, openPreferences, read, write } from "./kept";
+import { adopt, isKeySaved, isLost, keepTicket, keptKey, openPreferences, read, write } from "./kept";
 import type { Key } from "./key";
 
 const CALL_AGAIN_MS = 2000;
@@ -30,23 +30,17 @@ async function askOwnDoor(): Promise<Welcome> {
   }
 }
 
-function adopt(key: Key): void {
-  write("key", key.text);
-  write("savedKey", key.text);
-  const ticket = read("ticket");
-  if (ticket) write("ticket", { ...ticket, name: "", lastLogin: 0, memory: "" });
-}
-
 /** Returns the name that was typed, if any. */
 async function meetNewcomer(welcome: Welcome): Promise<string> {
   const drawn = drawKey(welcome.is_guarded);
-  const given = await new Promise<string | Key>((resolve) =>
-    show(<Entrance welcome={welcome} onName={resolve} onKey={resolve} />),
-  );
-  if (typeof given !== "string") {
-    adopt(given);
-    return "";
-  }
+  const given = await new Promise<string | null>((resolve) => {
+    const onKey = (key: Key) => {
+      adopt(key);
+      resolve(null);
+    };
+    show(<Entrance welcome={welcome} onName={resolve} onKey={onKey} />);
+  });
+  if (given === null) return "";
   say("Making your key…");
   const key = await drawn;
   // Another tab may have been quicker, and its player exists by now.
@@ -54,33 +48,46 @@ async function meetNewcomer(welcome: Welcome): Promise<string> {
   return given;
 }
 
+function inviteInAddress(): string {
+  const text = location.hash.slice(1);
+  try {
+    return decodeURIComponent(text).trim();
+  } catch {
+    // It was cut short in an escape. The door says what is wrong with it.
+    return text;
+  }
+}
+
 async function getTicket(): Promise<Ticket | null> {
-  const [invite, old] = [decodeURIComponent(location.hash.slice(1)).trim(), read("ticket")];
+  const [invite, old] = [inviteInAddress(), read("ticket")];
   if (old && read("key") && [old.invite, ""].includes(invite)) return old;
   if (!invite) return null;
   const welcome = await askOwnDoor();
   const nearest = findNearest(location.origin, welcome);
   const name = read("key") ? (old?.name ?? "") : await meetNewcomer(welcome);
   const kept = read("ticket");
-  if (kept?.world === welcome.world) return { ...kept, invite };
-  return { world: welcome.world, invite, name, doors: await nearest, lastLogin: 0, memory: "" };
+  if (kept?.world === welcome.world)
+    return { ...kept, newInvite: invite, doors: [...new Set([...kept.doors, location.origin])] };
+  return { world: welcome.world, invite, newInvite: invite, name, doors: await nearest, lastLogin: 0, memory: "" };
 }
 
 async function visit(): Promise<void> {
   const ticket = await getTicket();
   if (!ticket) return say("You need a link to come in. Ask a player of this world for one.");
-  write("ticket", ticket);
-  // A screenshot would show the invite. Where nothing is stored, a reload needs it.
-  if (!isLost()) history.replaceState(null, "", location.pathname);
+  const key = keptKey()!;
+  const keep = () => {
+    // A screenshot would show the invite. Where it is not stored, a reload needs it.
+    if (keepTicket(key, ticket) && !isLost() && location.hash) history.replaceState(null, "", location.pathname);
+  };
+  keep();
   // Both are missing on plain HTTP.
   void navigator.storage?.persist?.();
   navigator.serviceWorker?.register("/visit-worker.js").catch(() => {});
   addEventListener("beforeunload", (event) => isLost() && !isKeySaved() && event.preventDefault());
 
-  const key = keptKey()!;
   const change = (other: Key) => {
-    client.close();
     adopt(other);
+    client.close();
     location.reload();
   };
   const splash = () => {
@@ -90,9 +97,9 @@ async function visit(): Promise<void> {
   };
   let isPlaying = false;
   const onChange = () => {
-    if (read("key") === key.text) write("ticket", ticket);
+    keep();
     if (doors.trouble?.isFinal) {
-      client.trouble = doors.trouble.message;
+      client.trouble = doors.whyLinkFailed && !isPlaying ? doors.whyLinkFailed : doors.trouble.message;
       client.close();
     }
     show(<KeyPanel doors={doors} onKey={change} />, "door");
@@ -102,7 +109,7 @@ async function visit(): Promise<void> {
   const [sight, watchEras] = recallSight(`${key.player} ${ticket.world}`);
   const client: Client = new Client({ sight, open: () => doors.open() });
   watchEras(client);
-  // Calling another door would take the avatar back.
+  // Its door has nothing more to do for it. Loading the page again takes the avatar back.
   client.on("change", () => {
     if (sight.waiting === "playing_elsewhere" && !doors.trouble?.isFinal)
       doors.set(null, { message: "you are now playing in another tab or on another device", isFinal: true });

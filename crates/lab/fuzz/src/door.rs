@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use peer::{Boot, ClientId, Effect, Input, Origin, Peer};
-use protocol::visit::ToDoor;
+use peer::{Boot, ClientId, Effect, Input, Origin, Peer, Visit};
+use protocol::visit::{Resumption, ToDoor};
 use wire::{Data, DoorUrl, Hash, Identity, Invite, Lineage, Loan, Time};
 
 use crate::peers::{self, documented};
@@ -37,7 +37,9 @@ pub fn run(input: &[u8]) {
         planted: Default::default(),
     };
     let Ok(mut peer) = Peer::boot(Time(0), boot) else { return };
-    peer.enter_by(contact(1), contact(1), input.last().map_or(0, |&byte| u32::from_le_bytes([byte; 4])), memory);
+    let last_login = input.last().map_or(0, |&byte| u32::from_le_bytes([byte; 4]));
+    let resumes = (input.len() % 2 == 1).then_some(Resumption { login: last_login, reconnects: last_login });
+    peer.enter_by(contact(1), contact(1), Visit { last_login, resumes, memory, invite: None });
     peer.handle(Time(0), Input::ClientCame(PAGE));
     let mut effects = Vec::new();
     for (part, step) in parts.zip(1..) {
@@ -76,6 +78,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
             name: "Cy".into(),
             last_login: 1,
             memory: Data(memory.clone()),
+            page: Some(1),
+            resumes: None,
         },
         ToDoor::DoorRenew { loan: loan(2 * UNTIL).1.into() },
         ToDoor::DoorAnswers { answers: vec![(Hash([1; 32]), Some(Data::default()))] },

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use instant_acme::{
     Account, AccountBuilder, AuthorizationStatus, ChallengeType, Identifier, LetsEncrypt, NewAccount, NewOrder,
     OrderStatus, RetryPolicy,
@@ -23,6 +23,8 @@ const FILE: &str = "door-certificate.json";
 /// Let's Encrypt certifies bare addresses only under this profile.
 const SHORT_LIVED: &str = "shortlived";
 const PATIENCE: Duration = Duration::from_secs(120);
+/// An authority may take a minute to check an address. The library's own gaps double, and end after 8 s.
+const POLLING: RetryPolicy = RetryPolicy::new().backoff(1.2).timeout(PATIENCE);
 /// After a failure the gap grows fourfold. Let's Encrypt allows five failed checks an hour.
 const RETRY: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(3600));
 /// The wall clock may be set, and a machine may sleep.
@@ -66,7 +68,7 @@ impl Authority {
             if let Err(error) = folder.save(FILE, &serde_json::to_vec(&kept).unwrap_or_default()) {
                 tracing::warn!("{error}. The door will ask for a new certificate at its next start");
             }
-            match ordered.unwrap_or_else(|late| Err(late.into())) {
+            match ordered.unwrap_or_else(|_| Err(anyhow!("it has not answered in time"))) {
                 Ok(()) => {
                     tracing::info!("the door has a new certificate for {host}");
                     shown.certificate.set(from_pem(&kept.chain, &kept.key).ok());
@@ -80,8 +82,7 @@ impl Authority {
                 }
                 Err(error) => {
                     tracing::error!(
-                        "the door got no certificate for {host} from {}: {error:#}. That address must lead to this \
-                         machine on TCP port 443. Trying again in {}",
+                        "the door got no certificate for {host} from {}: {error:#}. Trying again in {}",
                         self.directory,
                         humantime::format_duration(gap),
                     );
@@ -128,11 +129,11 @@ impl Authority {
                 challenge.set_ready().await?;
             }
         }
-        if order.poll_ready(&RetryPolicy::default()).await? != OrderStatus::Ready {
-            bail!("it could not confirm that the address is this machine's");
+        if order.poll_ready(&POLLING).await? != OrderStatus::Ready {
+            bail!("it could not confirm that address, which must lead to this machine on TCP port 443");
         }
         let key = order.finalize().await?;
-        let chain = order.poll_certificate(&RetryPolicy::default()).await?;
+        let chain = order.poll_certificate(&POLLING).await?;
         from_pem(&chain, &key)?;
         (kept.host, kept.chain, kept.key) = (host.into(), chain, key);
         Ok(())

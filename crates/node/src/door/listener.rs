@@ -1,7 +1,7 @@
 //! Accepting strangers' connections, each within a bound and a deadline.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use axum::http::HeaderMap;
@@ -34,21 +34,24 @@ pub struct Caller {
 impl Caller {
     /// A reverse proxy adds its own caller to the end of `X-Forwarded-For`.
     pub fn ip(&self, headers: &HeaderMap, is_behind_proxy: bool) -> IpAddr {
-        let forwarded = || {
-            headers
-                .get_all("x-forwarded-for")
-                .iter()
-                .next_back()?
-                .to_str()
-                .ok()?
-                .rsplit(',')
-                .next()?
-                .trim()
-                .parse()
-                .ok()
-        };
-        is_behind_proxy.then(forwarded).flatten().unwrap_or(self.addr.ip()).to_canonical()
+        let header = headers.get_all("x-forwarded-for").iter().next_back().filter(|_| is_behind_proxy);
+        let forwarded = header.and_then(|it| last_address_in(it.to_str().ok()?));
+        if is_behind_proxy && forwarded.is_none() {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    "the reverse proxy names no address in X-Forwarded-For, so the door cannot limit what one caller takes"
+                )
+            });
+        }
+        forwarded.unwrap_or(self.addr.ip()).to_canonical()
     }
+}
+
+/// Some proxies add the port, or brackets.
+fn last_address_in(header: &str) -> Option<IpAddr> {
+    let last = header.rsplit(',').next()?.trim();
+    last.parse().map(|addr: SocketAddr| addr.ip()).or_else(|_| last.trim_matches(['[', ']']).parse()).ok()
 }
 
 pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router, places: Places) {
@@ -82,4 +85,15 @@ async fn talk(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, rout
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MAX_HEAD);
     let connection = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).with_upgrades();
     let _ = timeout(LONGEST_HTTP, connection).await;
+}
+
+#[test]
+fn a_forwarded_address_is_read_with_or_without_its_port() {
+    for (ip, spellings) in [
+        ("192.0.2.7", ["192.0.2.7", "192.0.2.7:4711", "10.0.0.1:80, 192.0.2.7:4711 "]),
+        ("2001:db8::7", ["2001:db8::7", "[2001:db8::7]:4711", "10.0.0.1,[2001:db8::7]"]),
+    ] {
+        assert_eq!(spellings.map(last_address_in), [ip.parse().ok(); 3]);
+    }
+    assert_eq!(last_address_in("192.0.2.7, unknown"), None);
 }

@@ -7,7 +7,9 @@ mod acme;
 mod carrying;
 mod certificates;
 mod limits;
+mod line;
 mod listener;
+mod present;
 mod settings;
 mod visit;
 mod visitor;
@@ -50,7 +52,7 @@ struct Door {
     is_behind_proxy: bool,
     visitors: Places,
     carried: Places,
-    present: visit::Present,
+    present: present::Present,
     load: limits::Load,
 }
 
@@ -125,9 +127,9 @@ async fn follow_the_peer(mail: mpsc::Sender<Mail>, news: watch::Sender<Doorstep>
         let (asker, step) = oneshot::channel();
         mail.send(Mail::Doorstep(asker)).await.ok()?;
         let step = step.await.ok()?;
-        // Only another door for visitors, or this one's closing, is worth waking them all for.
+        // The order of the doors wavers with their round trips, which is not worth telling every visitor.
         news.send_if_modified(|known| {
-            let is_news = step.doors_for_visitors().any(|url| known.doors_for_visitors().all(|it| it != url));
+            let is_news = step.doors.len() != known.doors.len() || step.doors.iter().any(|it| !known.doors.contains(it));
             *known = step;
             is_news || known.closed.is_some()
         });

@@ -1,8 +1,7 @@
 //! A visitor's WebSocket: the welcome, the loan, and then the client protocol with the [door's own messages](protocol::visit).
 
-use std::collections::HashMap;
 use std::net::IpAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Extension;
@@ -16,12 +15,13 @@ use protocol::visit::{DoorRefusal, FromDoor, MAX_MEMORY, ToDoor};
 use protocol::{MAX_REQUEST, Reply};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
-use wire::{Admission, Identity, Invite, PlayerId};
+use tokio::time::{Instant, timeout};
+use wire::{Admission, Identity, Invite};
 
 use super::Door;
 use super::limits::Pace;
 use super::listener::Caller;
+use super::present::Entry;
 use super::visitor::{Arrival, FromPage, Visitor};
 use crate::mail::{Doorstep, Outbox};
 
@@ -30,28 +30,11 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// A page answers each of the door's pulses now and then, even in a tab that is hidden. A locked phone does not.
 const PAGE_SILENCE: Duration = Duration::from_secs(30);
 /// A few whole cells.
-const MAX_BACKLOG: usize = 4 << 20;
+pub const MAX_BACKLOG: usize = 4 << 20;
 const READ_BUFFER: usize = 4 << 10;
 const MESSAGES_A_SECOND: u32 = 50;
 const KILOBYTES_A_SECOND: u32 = 64;
 const BURST: Duration = Duration::from_secs(4);
-
-/// Who is here, and how to tell each that it has come again.
-#[derive(Default)]
-pub struct Present(Mutex<HashMap<PlayerId, Weak<Notify>>>);
-
-impl Present {
-    fn all(&self) -> MutexGuard<'_, HashMap<PlayerId, Weak<Notify>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Ends the player's earlier visit, whose page may have gone without a word. Returns whether there was one.
-    fn replace(&self, player: PlayerId, this: &Arc<Notify>) -> bool {
-        let mut all = self.all();
-        all.retain(|_, visit| visit.strong_count() > 0);
-        all.insert(player, Arc::downgrade(this)).and_then(|it| it.upgrade()).inspect(|it| it.notify_one()).is_some()
-    }
-}
 
 pub struct Refusal(pub DoorRefusal, pub String);
 
@@ -61,6 +44,10 @@ fn unfit(why: impl ToString) -> Refusal {
 
 pub fn full() -> Refusal {
     Refusal(DoorRefusal::Full, "this door has no room just now".into())
+}
+
+fn replaced() -> Refusal {
+    Refusal(DoorRefusal::Replaced, "you are now playing in another tab or on another device".into())
 }
 
 pub fn json(message: &FromDoor) -> String {
@@ -103,15 +90,19 @@ async fn admit_and_serve(
     mut stream: SplitStream<WebSocket>,
     outbox: &Outbox,
 ) -> Result<(), Refusal> {
-    let (key, mut step) = (Identity::from_secret(crate::random()), door.step.clone());
+    let (key, mut step, welcomed) = (Identity::from_secret(crate::random()), door.step.clone(), Instant::now());
     outbox.push_text(json(&welcome(door, &step.borrow_and_update(), &key)));
     outbox.send_now();
     let Ok(Some(Ok(Message::Text(first)))) = timeout(PATIENCE, stream.next()).await else { return Ok(()) };
     refuse_if_closed(&door.step.borrow())?;
     let arrival = read_arrival(door, key, &first)?;
 
-    let replaced = Arc::new(Notify::new());
-    let was_here = door.present.replace(arrival.identity.id(), &replaced);
+    let has_come_again = Arc::new(Notify::new());
+    let was_here = match door.present.enter((arrival.identity.id(), arrival.page), welcomed, &has_come_again) {
+        Entry::First => false,
+        Entry::Again => true,
+        Entry::TooLate => return Err(replaced()),
+    };
     let mut place = door.visitors.take(ip).filter(|_| was_here || !door.load.is_high());
     if place.is_none() && was_here {
         // The earlier visit gives up its place at its next turn.
@@ -126,9 +117,9 @@ async fn admit_and_serve(
     running.spawn(async move { visitor.run(inbox).await });
     tokio::select! {
         () = read(door, stream, outbox, requests) => unreachable!("it waits for ever once the page has gone"),
-        ended = follow_the_door(step, outbox) => ended,
+        ended = until_closed(step) => ended,
         Some(ended) = running.join_next() => ended.unwrap_or(Ok(())),
-        () = replaced.notified() => Err(Refusal(DoorRefusal::Replaced, "you are now playing in another tab or on another device".into())),
+        () = has_come_again.notified() => Err(replaced()),
     }
 }
 
@@ -136,13 +127,9 @@ fn refuse_if_closed(step: &Doorstep) -> Result<(), Refusal> {
     step.closed.map_or(Ok(()), |why| Err(Refusal(DoorRefusal::Closed, why.into())))
 }
 
-/// Until the door closes. A page that had only the welcome's list might know of no other door when this one vanishes.
-async fn follow_the_door(mut step: watch::Receiver<Doorstep>, outbox: &Outbox) -> Result<(), Refusal> {
+async fn until_closed(mut step: watch::Receiver<Doorstep>) -> Result<(), Refusal> {
     while step.changed().await.is_ok() {
         refuse_if_closed(&step.borrow())?;
-        let doors = step.borrow_and_update().doors_for_visitors().map(ToString::to_string).collect();
-        outbox.push_text(json(&FromDoor::DoorOthers { doors }));
-        outbox.send_now();
     }
     Ok(())
 }
@@ -154,21 +141,15 @@ fn welcome(door: &Door, step: &Doorstep, key: &Identity) -> FromDoor {
         door: step.contact.id,
         name: door.name.clone(),
         key: key.id(),
-        doors: step.doors_for_visitors().map(ToString::to_string).collect(),
+        doors: step.doors_for(None),
     }
 }
 
 fn read_arrival(door: &Door, key: Identity, text: &str) -> Result<Arrival, Refusal> {
     let first = serde_json::from_str(text).map_err(|error| unfit(format!("not a visit: {error}")))?;
-    let ToDoor::DoorVisit { player, loan, invite, name, last_login, memory } = first else {
+    let ToDoor::DoorVisit { player, loan, invite, name, last_login, memory, page, resumes } = first else {
         return Err(unfit("a page begins with `door_visit`"));
     };
-    // A peer never talks to its own key.
-    if player == door.step.borrow().contact.id {
-        let why =
-            "this key runs this door, and cannot also play through it. Play at that machine, or here with another key";
-        return Err(Refusal(DoorRefusal::Closed, why.into()));
-    }
     if !door.world.admission.admits(player) {
         return Err(unfit("this key was made for a local world, and this is none"));
     }
@@ -185,7 +166,7 @@ fn read_arrival(door: &Door, key: Identity, text: &str) -> Result<Arrival, Refus
     invite.contacts.truncate(1);
     (invite.names, invite.doors) = Default::default();
     let memory = if memory.0.len() <= MAX_MEMORY { memory.0 } else { Default::default() };
-    Ok(Arrival { identity, invite, name, last_login, memory })
+    Ok(Arrival { identity, invite, name, last_login, memory, page, resumes })
 }
 
 /// Once the page has gone it drops `requests`, upon which the visitor's peer says goodbye.

@@ -4,16 +4,17 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
-use peer::{Boot, ClientId, Effect, Input, MAX_DATAGRAM, Origin, Peer};
-use protocol::visit::{DoorRefusal, FromDoor, ToDoor};
-use protocol::{Admission, Request};
+use peer::{Boot, ClientId, Effect, Input, MAX_DATAGRAM, Origin, Peer, Visit};
+use protocol::visit::{DoorRefusal, FromDoor, Resumption, ToDoor};
+use protocol::{Admission, Reply, Request};
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
-use wire::{Bytes, Contact, Data, Identity, Invite, PeerId, Time};
+use wire::{Bytes, Contact, Identity, Invite, PeerId, Time};
 
 use super::Door;
-use super::visit::{Refusal, full, json};
+use super::line::{Kind, Line};
+use super::visit::{MAX_BACKLOG, Refusal, full, json};
 use crate::clock::Clock;
 use crate::mail::{Doorstep, Outbox};
 use crate::sockets;
@@ -32,6 +33,8 @@ pub struct Arrival {
     pub name: String,
     pub last_login: u32,
     pub memory: Bytes,
+    pub page: Option<u64>,
+    pub resumes: Option<Resumption>,
 }
 
 pub enum FromPage {
@@ -46,6 +49,9 @@ pub struct Visitor {
     udp: UdpSocket,
     is_ipv6: bool,
     outbox: Outbox,
+    line: Line,
+    /// The doors that the page was last told of.
+    doors: Option<Vec<String>>,
     step: watch::Receiver<Doorstep>,
     spoke_at: Time,
     effects: Vec<Effect>,
@@ -53,7 +59,7 @@ pub struct Visitor {
 
 impl Visitor {
     pub fn start(door: &Door, arrival: Arrival, outbox: Outbox) -> Result<Self, Refusal> {
-        let Arrival { identity, invite, name, last_login, memory } = arrival;
+        let Arrival { identity, invite, name, last_login, memory, page, resumes } = arrival;
         let udp = sockets::bind_udp(SocketAddr::new(door.udp.ip(), 0)).map_err(|_| full())?;
         let udp = udp.set_nonblocking(true).and_then(|()| UdpSocket::from_std(udp)).map_err(|_| full())?;
         let (keeper, port) = (door.step.borrow().contact, udp.local_addr().map_err(|_| full())?.port());
@@ -69,8 +75,8 @@ impl Visitor {
             identity,
             world: door.world,
             addr: SocketAddr::new(own, port),
-            name,
-            origin: Origin::Invited(invite),
+            name: name.clone(),
+            origin: Origin::Invited(invite.clone()),
             date: UNIX_EPOCH.elapsed().unwrap_or_default(),
             entropy: u128::from_le_bytes(crate::random()),
             records: peer::visitors_records(&memory),
@@ -79,7 +85,8 @@ impl Visitor {
             planted: Default::default(),
         };
         let mut peer = Peer::boot(Time(0), boot).map_err(|error| Refusal(DoorRefusal::Unfit, error.to_string()))?;
-        peer.enter_by(keeper, Contact::new(keeper.id, SocketAddr::new(nearby, door.udp.port())), last_login, &memory);
+        let visit = Visit { last_login, resumes, memory: &memory, invite: Some((&invite, &name)) };
+        peer.enter_by(keeper, Contact::new(keeper.id, SocketAddr::new(nearby, door.udp.port())), visit);
         peer.handle(Time(0), Input::ClientCame(PAGE));
         let (peer, clock, is_ipv6) = (Box::new(peer), Clock::start(), door.udp.is_ipv6());
         Ok(Self {
@@ -89,6 +96,8 @@ impl Visitor {
             udp,
             is_ipv6,
             outbox,
+            line: Line::new(page.is_some()),
+            doors: None,
             step: door.step.clone(),
             spoke_at: Time(0),
             effects: Vec::new(),
@@ -119,7 +128,7 @@ impl Visitor {
                 }
                 None => {}
             }
-            if !self.flush(now) {
+            if !self.flush(now) || self.line.backlog() > MAX_BACKLOG {
                 return Ok(());
             }
             // One who waits for approval stays, to be let in.
@@ -128,7 +137,7 @@ impl Visitor {
                 return Err(Refusal(DoorRefusal::Unfit, admission.to_string()));
             }
             // The page then tries another door, and comes back if none answers.
-            if self.peer.is_door_cut_off() && self.step.borrow().doors_for_visitors().count() > 1 {
+            if self.peer.is_door_cut_off() && self.step.borrow().doors_for(self.peer.lineage()).len() > 1 {
                 return Ok(());
             }
             let wake = self.peer.next_wake().min(self.spoke_at + PULSE).max(now);
@@ -170,13 +179,14 @@ impl Visitor {
                     self.peer.renew_loan(now, loan);
                 }
             }
+            FromPage::Door(ToDoor::DoorCount { bytes }) => self.line.confirm(bytes),
             FromPage::Door(ToDoor::DoorPulse | ToDoor::DoorVisit { .. }) => {}
         }
     }
 
     /// Returns whether the peer still runs.
     fn flush(&mut self, now: Time) -> bool {
-        let (mut has_spoken, mut runs) = (false, true);
+        let (mut replies, mut runs) = (Vec::new(), true);
         loop {
             let mut inputs = Vec::new();
             self.peer.flush(now, &mut self.effects);
@@ -190,11 +200,7 @@ impl Visitor {
                         // Tokio would not send before it has seen the socket writable.
                         let _ = socket2::SockRef::from(&self.udp).send_to(&datagram, &to.into());
                     }
-                    Effect::Reply(_, reply) => {
-                        self.outbox.push(reply);
-                        has_spoken = true;
-                    }
-                    Effect::Write(batch) => inputs.push(Input::Written { seq: batch.seq }),
+                    Effect::Reply(_, reply) => replies.push(reply),
                     Effect::ReadChunk(hash) => inputs.push(Input::ChunkRead(hash, None)),
                     Effect::Exit => runs = false,
                     _ => {}
@@ -207,18 +213,36 @@ impl Visitor {
                 self.peer.handle(now, input);
             }
         }
+        self.tell_the_page(now, replies);
+        runs
+    }
+
+    fn tell_the_page(&mut self, now: Time, replies: Vec<Reply>) {
         let questions = Vec::from_iter(self.peer.take_questions().into_iter().map(|it| (it.id(), it)));
         let asks = (!questions.is_empty()).then_some(FromDoor::DoorAsks { questions });
-        let memory = self.peer.take_memory().map(|memory| FromDoor::DoorMemory { memory: Data(memory) });
-        let pulse = (!has_spoken && now - self.spoke_at >= PULSE).then_some(FromDoor::DoorPulse);
-        for message in [asks, memory, pulse].iter().flatten() {
-            self.outbox.push_text(json(message));
-            has_spoken = true;
+        for message in [self.peer.take_memory().map(FromDoor::DoorMemory), asks, self.news_of_doors()].iter().flatten() {
+            self.line.push(Kind::Other, json(message));
         }
-        if has_spoken {
-            self.spoke_at = now;
-            self.outbox.send_now();
+        for reply in replies {
+            self.line.push(Kind::of(&reply), self.outbox.text_of(reply));
         }
-        runs
+        let pulse = || (now - self.spoke_at >= PULSE).then(|| json(&FromDoor::DoorPulse));
+        let Some(first) = self.line.pop().or_else(pulse) else { return };
+        self.outbox.push_text(first);
+        while let Some(next) = self.line.pop() {
+            self.outbox.push_text(next);
+        }
+        self.spoke_at = now;
+        self.outbox.send_now();
+    }
+
+    /// Whom the visitor can trust depends on its lineage, and on today's order.
+    fn news_of_doors(&mut self) -> Option<FromDoor> {
+        let lineage = self.peer.lineage()?;
+        if self.doors.is_some() && !self.step.has_changed().unwrap_or(false) {
+            return None;
+        }
+        let doors = self.step.borrow_and_update().doors_for(Some(lineage));
+        (self.doors.replace(doors.clone()).as_ref() != Some(&doors)).then_some(FromDoor::DoorOthers { doors })
     }
 }

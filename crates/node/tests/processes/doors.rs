@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use api::Outcome;
@@ -9,9 +10,12 @@ use client::Visit;
 use futures_util::future::join_all;
 use rules::Action;
 use rustix::process::{Signal, kill_process};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
+use tokio_rustls::TlsAcceptor;
 use wire::{Identity, Invite};
 
 use crate::world::{World, eventually, fresh, save, within};
@@ -145,11 +149,32 @@ async fn a_door_whose_owner_is_banned_sends_its_visitors_on_and_takes_no_more() 
 }
 
 #[tokio::test]
-async fn the_key_that_runs_a_door_is_told_that_it_cannot_play_through_it() {
+async fn the_key_that_runs_a_door_plays_through_it() {
     let (world, invite) = world_with_doors(1, "9").await;
     let key = store::read_identity(&world.folder(1)).unwrap().unwrap();
-    let refusal = Client::visiting(Visit::new(key, invite, "Ada")).await.err().unwrap();
-    assert!(refusal.to_string().contains("this key runs this door"), "{refusal}");
+    let client = Client::visiting(Visit::new(key, invite, "Ada")).await.unwrap();
+    save(&client, Action::Say { text: "from the sofa".into() }).await;
+    assert_eq!(client.player(), world.client(1).player());
+}
+
+#[tokio::test]
+async fn a_visit_that_another_has_replaced_stays_so_at_its_next_door() {
+    let (mut world, invite) = world_with_doors(2, "9").await;
+    world.settled(0).await;
+    let (visit, old) = visitor(&invite, 1).await;
+    let old = old.unwrap();
+    save(&old, Action::Say { text: "old".into() }).await;
+    let new = visitor(&invite, 1).await.1.unwrap();
+    save(&new, Action::Say { text: "new".into() }).await;
+    let door = door_of(&world, &visit);
+    world.kill(&[door]).await;
+    let is_told = async |client: &Client| {
+        let waiting = client.status().await.ok()?.waiting;
+        Some(waiting.iter().any(|it| it.cause == protocol::Cause::PlayingElsewhere))
+    };
+    eventually("the old visit to be told again", async || is_told(&old).await.filter(|&it| it)).await;
+    assert_ne!(door_of(&world, &visit), door);
+    save(&new, Action::Say { text: "new again".into() }).await;
 }
 
 async fn get(door: SocketAddr, path: &str) -> String {
@@ -193,24 +218,76 @@ async fn a_door_serves_nothing_of_its_owners_and_turns_away_a_stranger_without_a
 }
 
 /// Answers one kind of request, `CONNECT`, and only with the right password.
-async fn proxy(listener: TcpListener, door: SocketAddr) {
-    while let Ok((stream, _)) = listener.accept().await {
-        let (mut stream, mut head) = (BufReader::new(stream), String::new());
-        while stream.read_line(&mut head).await.is_ok_and(|len| len > 2) {}
-        if head.starts_with("CONNECT door.invalid:80 ") && head.contains("Basic Ym86c2VjcmV0") {
-            stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
-            let mut onward = TcpStream::connect(door).await.unwrap();
-            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut stream, &mut onward).await });
-        }
+async fn http_proxy(stream: impl AsyncRead + AsyncWrite + Unpin) -> Option<impl AsyncRead + AsyncWrite + Unpin> {
+    let (mut stream, mut head) = (BufReader::new(stream), String::new());
+    while stream.read_line(&mut head).await.is_ok_and(|len| len > 2) {}
+    (head.starts_with("CONNECT door.invalid:80 ") && head.contains("Basic Ym86c2VjcmV0")).then_some(())?;
+    stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.ok()?;
+    Some(stream)
+}
+
+/// The same in SOCKS 5.
+async fn socks_proxy(mut stream: TcpStream) -> Option<TcpStream> {
+    let steps: [(&[u8], &[u8]); 3] = [
+        (b"\x05\x01\x02", b"\x05\x02"),
+        (b"\x01\x02bo\x06secret", b"\x01\x00"),
+        (b"\x05\x01\x00\x03\x0cdoor.invalid\x00\x50", b"\x05\x00\x00\x01\0\0\0\0\0\0"),
+    ];
+    for (expected, answer) in steps {
+        let mut heard = vec![0; expected.len()];
+        stream.read_exact(&mut heard).await.ok().filter(|_| heard == expected)?;
+        stream.write_all(answer).await.ok()?;
     }
+    Some(stream)
+}
+
+async fn join_up(caller: Option<impl AsyncRead + AsyncWrite + Unpin>, door: SocketAddr) {
+    if let Some(mut caller) = caller {
+        let _ = tokio::io::copy_bidirectional(&mut caller, &mut TcpStream::connect(door).await.unwrap()).await;
+    }
+}
+
+fn tls_server(chain: &str, key: &str) -> TlsAcceptor {
+    let (chain, key) = (CertificateDer::from_pem_file(chain).unwrap(), PrivateKeyDer::from_pem_file(key).unwrap());
+    let config = rustls::ServerConfig::builder().with_no_client_auth().with_single_cert(vec![chain], key);
+    Arc::new(config.unwrap()).into()
 }
 
 #[tokio::test]
 async fn a_peer_that_reaches_nobody_by_udp_calls_a_door_through_its_http_proxy() {
+    plays_through_a_proxy("http").await;
+}
+
+#[tokio::test]
+async fn a_proxy_may_speak_socks() {
+    plays_through_a_proxy("socks5").await;
+}
+
+/// Only Linux reads its authorities from a file.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_proxy_on_https_is_told_its_password_under_tls() {
+    plays_through_a_proxy("https").await;
+}
+
+async fn plays_through_a_proxy(scheme: &'static str) {
     let (world, mut invite) = world_with_doors(1, "9").await;
-    let listener = TcpListener::bind((world.ip(2), 0)).await.unwrap();
-    let setting = format!("http://bo:secret@{}", listener.local_addr().unwrap());
-    tokio::spawn(proxy(listener, address(&world, 1)));
+    let (listener, door) = (TcpListener::bind((world.ip(2), 0)).await.unwrap(), address(&world, 1));
+    let setting = format!("{scheme}://bo:secret@{}", listener.local_addr().unwrap());
+    let [chain, key, _] = self_signed(&world, "proxy", world.ip(2));
+    let tls = tls_server(&chain, &key);
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let tls = tls.clone();
+            tokio::spawn(async move {
+                match scheme {
+                    "http" => join_up(http_proxy(stream).await, door).await,
+                    "https" => join_up(http_proxy(tls.accept(stream).await.unwrap()).await, door).await,
+                    _ => join_up(socks_proxy(stream).await, door).await,
+                }
+            });
+        }
+    });
     // Nothing listens there, and only the proxy knows that name.
     let nowhere = |id| wire::Contact::new(id, (world.ip(9), 9).into());
     invite.contacts = vec![nowhere(invite.contacts[0].id)];
@@ -220,6 +297,7 @@ async fn a_peer_that_reaches_nobody_by_udp_calls_a_door_through_its_http_proxy()
     let mut join = world.command(2, &["join", &invite.to_string(), "--listen", &own, "--http", &own]);
     let _peer = join
         .env("HTTP_PROXY", setting)
+        .env("SSL_CERT_FILE", chain)
         .env_remove("NO_PROXY")
         .env_remove("no_proxy")
         .stdout(Stdio::null())

@@ -11,6 +11,8 @@ use wire::{PeerId, PlayerId};
 const MAX_LOGIN_STEP: u32 = 1 << 10;
 /// Set above the number if a lent key follows the nonce. Other logins thus have the bytes of disk format 18.
 const IS_LENT: u64 = 1 << u32::BITS;
+/// The count of reconnects is above that, and is zero in all that earlier releases stored.
+const RECONNECTS_AT: u32 = u32::BITS + 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Login {
@@ -19,15 +21,24 @@ pub(crate) struct Login {
     pub nonce: [u8; 8],
     /// The key of the door that acts for a visitor. The visitor signs the login, so the next one ends the door's say.
     pub lent: Option<PeerId>,
+    /// A page that connects anew keeps its number and raises this. So it fences its earlier doors, and no later login.
+    pub reconnects: u32,
 }
 
 impl Login {
+    pub const MAX_RECONNECTS: u32 = (u64::MAX >> RECONNECTS_AT) as u32;
+
     pub const fn new(number: u32, nonce: [u8; 8]) -> Self {
-        Self { number, nonce, lent: None }
+        Self { number, nonce, lent: None, reconnects: 0 }
     }
 
     pub fn fences(self, other: Self) -> bool {
-        self.number >= other.number && self != other
+        (self.number, self.reconnects) >= (other.number, other.reconnects) && self != other
+    }
+
+    /// Whether it is the same page's login as `earlier`, on a later connection.
+    pub fn continues(self, earlier: Self) -> bool {
+        self.number == earlier.number && self.reconnects > earlier.reconnects
     }
 
     /// Whether `other` cannot follow it.
@@ -48,9 +59,10 @@ impl Login {
 
 impl Serialize for Login {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let rank = u64::from(self.number) | u64::from(self.reconnects) << RECONNECTS_AT;
         match self.lent {
-            None => (u64::from(self.number), self.nonce).serialize(serializer),
-            Some(key) => (u64::from(self.number) | IS_LENT, self.nonce, key).serialize(serializer),
+            None => (rank, self.nonce).serialize(serializer),
+            Some(key) => (rank | IS_LENT, self.nonce, key).serialize(serializer),
         }
     }
 }
@@ -75,7 +87,7 @@ impl<'de> Visitor<'de> for Parts {
         let (number, nonce): (u64, _) =
             (parts.next_element()?.ok_or_else(short)?, parts.next_element()?.ok_or_else(short)?);
         let lent = if number & IS_LENT == 0 { None } else { Some(parts.next_element()?.ok_or_else(short)?) };
-        Ok(Login { number: u32::try_from(number & !IS_LENT).map_err(A::Error::custom)?, nonce, lent })
+        Ok(Login { number: number as u32, nonce, lent, reconnects: (number >> RECONNECTS_AT) as u32 })
     }
 }
 
@@ -86,5 +98,16 @@ fn a_login_without_a_lent_key_has_the_bytes_that_were_released() {
         let lent = Login { lent: Some(PeerId([1; 32])), ..own };
         assert_eq!(wire::encode(&own), wire::encode(&(number, [7u8; 8])));
         assert_eq!(wire::decode(&wire::encode(&(own, lent, 5u8))), Ok((own, lent, 5u8)));
+        let again = Login { reconnects: Login::MAX_RECONNECTS, ..lent };
+        assert_eq!(wire::decode(&wire::encode(&again)), Ok(again));
+    }
+}
+
+#[test]
+fn a_reconnect_fences_its_own_earlier_connections_and_yields_to_any_later_login() {
+    let login = |number, reconnects| Login { reconnects, ..Login::new(number, [reconnects as u8; 8]) };
+    let in_order = [login(5, 0), login(5, 1), login(5, 900), login(6, 0)];
+    for (at, earlier) in in_order.into_iter().enumerate() {
+        assert!(in_order[at + 1..].iter().all(|later| later.fences(earlier) && !earlier.fences(*later)));
     }
 }

@@ -96,9 +96,10 @@ impl SessionRecord {
         Self { login, addr, via: None, crossings: 0, recent: Vec::new(), limits: Limits::default() }
     }
 
-    /// The same avatar's, for a run that numbers its actions anew.
+    /// The same avatar's, for another run. That numbers its actions anew, unless it is a page that has reconnected.
     pub(super) fn under(&self, login: Login) -> Self {
-        Self { login, limits: Limits { decided: Ordinal(0), ..self.limits }, ..self.clone() }
+        let decided = if login.continues(self.login) { self.limits.decided } else { Ordinal(0) };
+        Self { login, limits: Limits { decided, ..self.limits }, ..self.clone() }
     }
 
     pub fn decided(&self) -> Ordinal {

@@ -167,6 +167,12 @@ impl Bans {
         self.staff.as_ref().map(|it| (record_key(STAFF), encode(it)))
     }
 
+    /// The few that would show this key's approval, if it has one.
+    pub fn records_of_approval(&self, key: PeerId) -> Vec<(Key, Bytes)> {
+        let Some(page) = self.approval_of(key) else { return Vec::new() };
+        [(record_key(0), encode(&vec![page]))].into_iter().chain(self.record_of_staff()).collect()
+    }
+
     pub fn record_of_muted(&self) -> (Key, Bytes) {
         (record_key(MUTED), encode(&self.muted))
     }

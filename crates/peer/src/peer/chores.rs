@@ -40,6 +40,9 @@ impl Peer {
         self.show_left_behind();
         self.tend_bans();
         self.call_own_door();
+        if self.is_door_cut_off() {
+            self.env.net.links.try_another_door(self.env.net.now);
+        }
         self.player.rest_if_unneeded(&mut self.env);
         self.overviews.forget_old_sums(self.env.net.now);
         let waits_its_turn = self.waits_its_turn_to_join();

@@ -1,9 +1,15 @@
 //! What a shell asks of its peer in order to be a door, or to go through one.
 
+use std::time::Duration;
+
 use link::DoorCall;
+use protocol::Admission;
 use wire::{Contact, Door, DoorUrl, Time};
 
 use super::Peer;
+
+/// A player who is not in play asks somebody more often than this.
+const CUT_OFF: Duration = Duration::from_secs(3);
 
 impl Peer {
     /// Before the first input: this peer's shell takes WebSockets at this address.
@@ -21,6 +27,16 @@ impl Peer {
         } else {
             None
         }
+    }
+
+    /// Whether the player cannot play, and the door that it goes through seems to have lost the other peers.
+    pub fn is_door_cut_off(&self) -> bool {
+        let (net, admission) = (&self.env.net, self.admission());
+        let waits_anyway = admission.is_queued() || admission == Admission::Unapproved;
+        let is_trying = self.player.is_wanted() && !self.player.is_in_play() && !self.player.is_fenced();
+        let door = self.visitor.as_ref().map(|it| it.nearby).or(net.links.answering_door());
+        let Some(door) = door.filter(|_| is_trying && !waits_anyway) else { return false };
+        net.now - net.links.last_heard_beyond(door.id).unwrap_or(net.booted) >= CUT_OFF
     }
 
     /// The best first.

@@ -278,6 +278,11 @@ impl Peer {
             self.settle();
             self.host.save_new_clocks(&mut self.env);
             let Some(batch) = self.env.disk.take_batch(now) else { break };
+            if let Some(visitor) = &mut self.visitor {
+                visitor.write(&batch);
+                self.env.disk.written(now, batch.seq);
+                continue;
+            }
             if !self.env.planted.has(Bug::SkipFsync) {
                 // First, so that the disk works while the packets go out.
                 effects.push(Effect::Write(batch));

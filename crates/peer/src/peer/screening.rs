@@ -11,7 +11,7 @@ use crate::message::{BanTalk, CellRequest, Message, VettingTalk};
 const ASK_AGAIN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(120));
 /// After the inbox was full, and after it has listed this peer. A whole launch may be waiting.
 const REST: (Duration, Duration) = (Duration::from_mins(15), Duration::from_hours(6));
-/// No gossip reaches a peer that waits outside, so it asks.
+/// No gossip reaches a peer that waits outside, and little reaches a visitor. So they ask.
 const POLL_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -39,9 +39,10 @@ impl Peer {
             request.ask_at = now + request.pause;
         }
         let net = &mut env.net;
-        if screening == Screening::Approval && now >= request.poll_at {
+        let door = self.visitor.as_ref().map(|it| it.nearby);
+        if (screening == Screening::Approval || door.is_some()) && now >= request.poll_at {
             request.poll_at = now + POLL_EVERY;
-            let anybody = net.any_warm_acquaintance().or_else(|| net.rng.choice(net.overlay.contacts()));
+            let anybody = door.or_else(|| net.any_warm_acquaintance()).or_else(|| net.rng.choice(net.overlay.contacts()));
             anybody.inspect(|it| net.send(it, Message::Bans(BanTalk::IsApproved(me.peer))));
         }
     }

@@ -69,7 +69,7 @@ pub(super) struct Actions {
     /// Since when there has been a way to send them.
     way_since: Option<Time>,
     pace: Pace,
-    ordinals: Ordinals,
+    pub ordinals: Ordinals,
     /// From when to when every one has come to nothing all the same.
     failing: Option<(Time, Time)>,
     /// Where the last crossing led, if that could not be reached.

@@ -79,7 +79,7 @@ impl Player {
                 self.question_lead(now, cell)
             }
             Answer::SessionReply(mut reply) if reply.login == self.login => {
-                if !std::mem::replace(&mut self.logged_in, true) {
+                if !std::mem::replace(&mut self.logged_in, true) | std::mem::take(&mut self.is_resuming) {
                     reply.asked = reply.asked.max(self.first_sent.unwrap_or(0));
                 }
                 self.seen.on_session_reply(cell, &reply);
@@ -125,7 +125,7 @@ impl Player {
                 self.other_lead = Some(to);
             }
             // The cell that was remembered has forgotten the avatar, which it does once the home knows better.
-            Answer::Elsewhere(None) if self.cell() == Some(cell) && !self.logged_in => {
+            Answer::Elsewhere(None) if self.cell() == Some(cell) && (!self.logged_in || self.is_resuming) => {
                 if let Some(request) =
                     self.session_request.as_mut().filter(|request| request.unanswered < REQUESTS_A_HOME)
                 {

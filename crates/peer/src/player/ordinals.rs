@@ -18,6 +18,8 @@ type Name = (ActionId, [u8; 4]);
 
 #[derive(Default)]
 pub(super) struct Ordinals {
+    /// A page's ids rise with its actions. Numbers that follow them are the same at each of its doors.
+    pub follow_ids: bool,
     last: Ordinal,
     /// The oldest first.
     given: VecDeque<(Name, Ordinal)>,
@@ -53,14 +55,21 @@ impl Ordinals {
                 }
             }
         }
-        self.last.0 += 1;
-        self.given.push_back((name, self.last));
+        let (next, by_id) = (Ordinal(self.last.0 + 1), Ordinal(key.id.0 + 1));
+        let ordinal = match (self.follow_ids, is_retry) {
+            (false, _) => next,
+            (true, false) => next.max(by_id),
+            // Its first try went by an earlier connection.
+            (true, true) => by_id,
+        };
+        self.last = self.last.max(ordinal);
+        self.given.push_back((name, ordinal));
         if self.given.len() > REMEMBERED
             && let Some(((id, _), ordinal)) = self.given.pop_front()
         {
             self.add_to_runs(id, ordinal);
         }
-        self.last
+        ordinal
     }
 
     /// One whose place is forgotten comes before all others. So it gets its recorded outcome, or is refused as overtaken.

@@ -154,7 +154,8 @@ impl Player {
         if cell != home && unanswered % REQUESTS_A_HOME == REQUESTS_A_HOME - 1 {
             self.enter(env, home);
             env.doubt(home);
-            self.other_lead = self.other_lead.or(self.bearing.filter(|&it| !self.logged_in && it != cell));
+            let is_new_here = !self.logged_in || self.is_resuming;
+            self.other_lead = self.other_lead.or(self.bearing.filter(|&it| is_new_here && it != cell));
         }
         if let Some(other) = self.other_lead.take() {
             self.enter(env, other);

@@ -1,15 +1,29 @@
 //! What a player needs whose page holds the key, and keeps what would otherwise be on disk.
 
 use group::Era;
+use protocol::visit::Resumption;
+use protocol::{Refusal, Wait};
 use wire::Time;
 
-use super::Player;
-use crate::cell::Whereabouts;
+use super::{Place, Player};
+use crate::cell::{Login, Whereabouts};
 
 impl Player {
-    /// The cells may not have seen that login yet, and a door may still hold its signature.
-    pub fn log_in_above(&mut self, number: u32) {
-        self.login.number = self.login.number.max(number.saturating_add(1));
+    /// `last_login` is the highest that the page has signed. The cells may not have seen that yet, and a door may still hold it.
+    pub fn begin_visit(&mut self, last_login: u32, resumes: Option<Resumption>, has_met_a_fork: bool) {
+        self.actions.ordinals.follow_ids = true;
+        let Some(Resumption { login, reconnects }) = resumes else {
+            return self.login.number = self.login.number.max(last_login.saturating_add(1));
+        };
+        (self.login.number, self.login.reconnects) = (login, reconnects.min(Login::MAX_RECONNECTS));
+        (self.logged_in, self.is_resuming) = (true, true);
+        if has_met_a_fork {
+            (self.place, self.session_request) = (Place::Out(Refusal::NotInPlay, Wait::TwoHistories), None);
+        }
+    }
+
+    pub fn has_met_a_fork(&self) -> bool {
+        matches!(self.place, Place::Out(_, Wait::TwoHistories))
     }
 
     pub fn whereabouts(&self) -> Option<(Whereabouts, u32, Era)> {

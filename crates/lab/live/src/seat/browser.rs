@@ -19,7 +19,7 @@ pub struct Browser {
 impl Browser {
     /// `invite` counts only at the first visit.
     pub fn open(&mut self, venue: &Venue, no: PeerNo, invite: Option<&Invite>, desk: &Arc<Desk>) {
-        let visit = self.visit.get_or_insert_with(|| first_visit(venue, no, invite)).clone();
+        let visit = self.visit.get_or_insert_with(|| first_visit(venue, no, invite)).clone().reloaded();
         let run = desk.process_started();
         desk.play(|player, now, _| player.start(now));
         self.page = Some(venue.runtime.spawn(desk.clone().visit(run, visit)).abort_handle());

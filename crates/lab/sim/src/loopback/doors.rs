@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use peer::Peer;
+use protocol::visit::PageLogin;
 use wire::{Bytes, CARRIER, Identity, Loan, Time, carried_addr, is_carried};
 
 use super::{Delivery, Loopback};
@@ -16,6 +17,8 @@ pub struct Page {
     pub door: usize,
     pub memory: Bytes,
     pub last_login: u32,
+    /// It lasts while the page stays open.
+    pub login: PageLogin,
     /// It answers nothing and renews nothing, though its door plays on.
     pub is_closed: bool,
     /// The lent key, and until when.
@@ -74,14 +77,15 @@ impl Loopback {
 
     /// Between a boot and the first input.
     pub(super) fn set_up_doors(&mut self, peer: usize) {
-        let page = self.machines[peer].page.clone().map(|page| (self.folder(page.door).contact(), page));
+        let door = self.machines[peer].page.as_ref().map(|page| self.folder(page.door).contact());
         let machine = &mut self.machines[peer];
         let Some(process) = &mut machine.process else { return };
         if let Some(url) = machine.door.clone() {
             process.open_door(url);
         }
-        if let Some((door, page)) = page {
-            process.enter_by(door, door, page.last_login, &page.memory);
+        if let Some((door, page)) = door.zip(machine.page.as_mut()) {
+            let (resumes, invite) = (page.login.resume(), machine.folder.invite.as_ref().map(|it| (it, "")));
+            process.enter_by(door, door, peer::Visit { last_login: page.last_login, resumes, memory: &page.memory, invite });
         }
     }
 
@@ -121,7 +125,10 @@ impl Page {
         if self.is_closed {
             return false;
         }
-        self.memory = peer.take_memory().unwrap_or(self.memory.clone());
+        if let Some(kept) = peer.take_memory() {
+            self.login.note(&kept);
+            self.memory = kept.memory.0;
+        }
         if let Some((lent, until)) = self.loan.as_mut().filter(|(_, until)| date + LOAN_S > until + 60) {
             *until = date + LOAN_S;
             return peer.renew_loan(now, Loan::sign(key, world, *lent, *until))

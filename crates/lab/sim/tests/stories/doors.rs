@@ -7,14 +7,14 @@ use driftmoor_sim::{Folder, Loopback, Page};
 use rules::{Action, Letter};
 use wire::{ActionId, CellId, Identity, Invite, World};
 
-const ADA: usize = 0;
-const DOORS: [usize; 2] = [1, 2];
+pub const ADA: usize = 0;
+pub const DOORS: [usize; 2] = [1, 2];
 
-fn secs(seconds: u64) -> Duration {
+pub fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
-fn folder(key: usize, machine: usize, world: World, invite: Option<Invite>) -> Folder {
+pub fn folder(key: usize, machine: usize, world: World, invite: Option<Invite>) -> Folder {
     let (records, chunks, guard) = Default::default();
     let (identity, addr) = (Identity::from_secret([key as u8; 32]), ([203, 0, 113, machine as u8 + 1], 7470).into());
     Folder { game: &rules::Driftmoor, identity, world, addr, invite, records, chunks, guard }
@@ -30,7 +30,7 @@ fn invited(world: &mut Loopback) -> usize {
 }
 
 /// Ada, two doors, and so many more hosts.
-fn world(hosts: usize) -> Loopback {
+pub fn world(hosts: usize) -> Loopback {
     let world = World { admission: wire::Admission::Relaxed, sandbox: true, ..World::new([1; 32], 1, 16) };
     let world = world.founded_by(Identity::from_secret([0; 32]).id());
     let mut world = Loopback::new(secs(1_800_000_000), [folder(ADA, ADA, world, None)]);
@@ -46,20 +46,20 @@ fn world(hosts: usize) -> Loopback {
     world
 }
 
-fn say(text: &str) -> Action {
+pub fn say(text: &str) -> Action {
     Action::Say { text: text.into() }
 }
 
 /// How long it takes to be shown its cell, and to save an action.
 #[track_caller]
-fn time_to_play(world: &mut Loopback, peer: usize) -> Duration {
+pub fn time_to_play(world: &mut Loopback, peer: usize) -> Duration {
     let began = world.date();
     world.save(peer, say("hello")).unwrap();
     world.date() - began
 }
 
 #[track_caller]
-fn sails_about(world: &mut Loopback, peer: usize) {
+pub fn sails_about(world: &mut Loopback, peer: usize) {
     for step in 1..4 {
         let cell = CellId((world.look(peer).unwrap().cell.0 + step) % 16);
         world.save(peer, Action::Sail { cell }).unwrap();
@@ -74,7 +74,7 @@ fn without_udp(world: &mut Loopback) -> usize {
     peer
 }
 
-fn visitor(world: &mut Loopback, door: usize) -> usize {
+pub fn visitor(world: &mut Loopback, door: usize) -> usize {
     let peer = invited(world);
     world.visit(peer, Page { door, ..Page::default() });
     peer
@@ -96,7 +96,7 @@ fn without_a_route(world: &mut Loopback, visitor: usize) -> wire::Bytes {
     peer::visitors_memory(&wire::decode::<wire::Chain>(chain).unwrap().verify(&world.folder(visitor).world).unwrap())
 }
 
-fn outcome_of(world: &mut Loopback, peer: usize, request: Request) -> Outcome {
+pub fn outcome_of(world: &mut Loopback, peer: usize, request: Request) -> Outcome {
     let outcome = |reply| if let Reply::Outcome { outcome, .. } = reply { Some(outcome) } else { None };
     world.ask(peer, |_| request.clone(), outcome).unwrap()
 }
@@ -155,6 +155,53 @@ fn a_peer_without_udp_soon_passes_over_a_door_that_vanished_with_its_own() {
         assert_eq!(world.door_of(bo), Some(survivor));
         time_to_play(&mut world, bo);
     }
+}
+
+/// Bug 1250.
+#[test]
+fn a_peer_without_udp_leaves_a_door_that_has_lost_its_own() {
+    let mut world = world(4);
+    let bo = without_udp(&mut world);
+    time_to_play(&mut world, bo);
+    world.run_for(secs(20));
+    let door = world.door_of(bo).unwrap();
+    world.set_udp(door, false);
+    world.run_for(secs(12));
+    assert!(world.door_of(bo).is_some_and(|other| other != door));
+    assert!(time_to_play(&mut world, bo) < secs(5));
+}
+
+fn is_in_a_link(world: &mut Loopback, door: usize) -> bool {
+    let invite = |reply| if let Reply::Invite { invite, .. } = reply { invite.parse::<Invite>().ok() } else { None };
+    let invite = world.ask(ADA, |tag| Request::Invite { tag, options: Default::default() }, invite).unwrap();
+    invite.doors.iter().any(|it| it.peer.id == world.id(door) && it.is_trusted)
+}
+
+pub fn moderate(world: &mut Loopback, change: protocol::Moderation) {
+    let listed = |reply| matches!(reply, Reply::Bans { .. }).then_some(());
+    world.ask(ADA, |tag| Request::Moderate { tag, change: Some(change.clone()), nonce: None }, listed).unwrap();
+}
+
+/// Bug 1255.
+#[test]
+fn a_door_is_in_links_for_just_as_long_as_its_owner_is_a_moderator() {
+    let (mut world, bo, ed) = (world(1), 3, 4);
+    let invite = |reply| if let Reply::Invite { invite, .. } = reply { invite.parse().ok() } else { None };
+    let invite = world.ask(bo, |tag| Request::Invite { tag, options: Default::default() }, invite).ok();
+    world.add(folder(ed, ed, world.folder(ADA).world, invite));
+    world.make_door(ed);
+    world.start(&[ed]);
+    world.run_for(secs(20));
+    assert!(!is_in_a_link(&mut world, ed));
+    let player = world.id(ed);
+    moderate(&mut world, protocol::Moderation::Appoint { player });
+    assert!(is_in_a_link(&mut world, ed));
+    moderate(&mut world, protocol::Moderation::Dismiss { player, undo: false });
+    assert!(!is_in_a_link(&mut world, ed));
+    world.kill(&[ADA]);
+    world.start(&[ADA]);
+    world.run_for(secs(10));
+    assert!(!is_in_a_link(&mut world, ed) && is_in_a_link(&mut world, DOORS[0]));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use peer::{Boot, Effect, Input, Origin, Peer};
 use protocol::visit::{DoorRefusal, FromDoor, ToDoor};
 use stage::tcp::{Event, Purpose, Socket, Tcp};
 use stage::{Endpoint, VISITORS_A_DOOR};
-use wire::{Data, Identity, Map, PeerId, Time, World};
+use wire::{Identity, Map, PeerId, Time, World};
 
 use super::json;
 use crate::clock::{self, Clock};
@@ -153,7 +153,7 @@ impl Host {
     }
 
     fn admit(&mut self, context: &mut Context, socket: Socket, key: Identity, visit: ToDoor) -> Option<()> {
-        let ToDoor::DoorVisit { player, loan, invite, name, last_login, memory } = visit else { return None };
+        let ToDoor::DoorVisit { player, loan, invite, name, last_login, memory, resumes, .. } = visit else { return None };
         let (now, me, entropy, game) = (context.now, self.no(), self.rng.u64(..).into(), self.game);
         let (keeper, conditions) = (self.peer()?.contact(), *self.line.link.conditions());
         let (door, tcp) = self.door()?;
@@ -180,7 +180,7 @@ impl Host {
         };
         let mut peer = Peer::boot_on(model, Time(0), boot).ok()?;
         peer.allow_stand_ins();
-        peer.enter_by(keeper, keeper, last_login, &memory.0);
+        peer.enter_by(keeper, keeper, peer::Visit { last_login, resumes, memory: &memory.0, invite: None });
         peer.handle(Time(0), Input::ClientCame(CLIENT));
         let process =
             Process { peer, clock: Clock::new(now, conditions.clock_rate), wake: now, lab_time: None, account: None };
@@ -199,7 +199,7 @@ impl Host {
                 peer.on_answers(now, answers.into_iter().map(|(id, answer)| (id, answer.map(|it| it.0.into()))))
             }
             Ok(ToDoor::DoorRenew { loan }) => _ = loan.to(lent_key).map(|loan| peer.renew_loan(now, loan)),
-            Ok(ToDoor::DoorPulse | ToDoor::DoorVisit { .. }) => {}
+            Ok(ToDoor::DoorPulse | ToDoor::DoorCount { .. } | ToDoor::DoorVisit { .. }) => {}
             Err(_) => {
                 peer.handle(now, Input::Request(CLIENT, serde_json::from_slice(message).expect("it is a request")))
             }
@@ -237,7 +237,6 @@ impl Host {
                         self.line.transmit_from(now, port, to, datagram, network, &mut context.scratch.sent);
                     }
                     Effect::Reply(_, reply) => said.push(json(&reply.decode::<next::Next>())),
-                    Effect::Write(batch) => inputs.push(Input::Written { seq: batch.seq }),
                     Effect::ReadChunk(hash) => inputs.push(Input::ChunkRead(hash, None)),
                     Effect::Exit => has_left = true,
                     _ => {}
@@ -250,7 +249,7 @@ impl Host {
         trace::enter(now, self.line.me);
         let questions = Vec::from_iter(process.peer.take_questions().into_iter().map(|it| (it.id(), it)));
         said.extend((!questions.is_empty()).then(|| json(&FromDoor::DoorAsks { questions })));
-        said.extend(process.peer.take_memory().map(|memory| json(&FromDoor::DoorMemory { memory: Data(memory) })));
+        said.splice(..0, process.peer.take_memory().map(|kept| json(&FromDoor::DoorMemory(kept))));
         said.extend((said.is_empty() && now - *spoke_at >= PULSE).then(|| json(&FromDoor::DoorPulse)));
         for message in said {
             *spoke_at = now;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use api::Reply;
 use judge::Life;
-use protocol::visit::{FromDoor, ToDoor};
+use protocol::visit::{FromDoor, PageLogin, ToDoor};
 use stage::tcp::{Event, Purpose, Socket, Tcp};
 use stage::{PeerNo, Population};
 use wire::{Data, Hash, Identity, Invite, Loan, PeerId, Time};
@@ -29,6 +29,7 @@ pub struct Page {
     /// In the order in which they are tried.
     doors: Vec<PeerNo>,
     last_login: u32,
+    login: PageLogin,
     memory: Data,
     state: State,
 }
@@ -82,7 +83,7 @@ impl Page {
 impl Web {
     /// Its machine has stopped without a word. A page keeps what the browser stores.
     pub fn lose_all(&mut self) {
-        let page = self.page.take().map(|page| Page { state: State::Closed, ..page });
+        let page = self.page.take().map(|page| Page { state: State::Closed, login: PageLogin::default(), ..page });
         *self = Self { page, ..Self::default() };
     }
 
@@ -108,6 +109,7 @@ impl Host {
             name: population.name(no),
             doors: population.doors_near(no),
             last_login: 0,
+            login: PageLogin::default(),
             memory,
             state: State::Closed,
         };
@@ -178,8 +180,8 @@ impl Host {
         page.hang_up(tcp, State::In { socket, lent_to: key, heard: now, pulsed: now, lent: now });
         page.doors.sort_by_key(|door| *door != socket.0);
         let (name, last_login, memory) = (page.name.clone(), page.last_login, page.memory.clone());
-        let visit =
-            ToDoor::DoorVisit { player: page.key.id(), loan: page.lend(now, key), invite, name, last_login, memory };
+        let (player, loan, resumes) = (page.key.id(), page.lend(now, key), page.login.resume());
+        let visit = ToDoor::DoorVisit { player, loan, invite, name, last_login, memory, page: None, resumes };
         tcp.send(now, socket, json(&visit));
     }
 
@@ -199,9 +201,12 @@ impl Host {
                 let answers = questions.iter().map(|(id, it)| (*id, it.answer(&page.key).map(|it| Data(it.into()))));
                 tcp.send(now, socket, json(&ToDoor::DoorAnswers { answers: answers.collect() }));
             }
-            FromDoor::DoorMemory { memory } => page.memory = memory,
+            FromDoor::DoorMemory(kept) => {
+                page.login.note(&kept);
+                page.memory = kept.memory;
+            }
             FromDoor::DoorRefuses { .. } => self.give_up_door(now, Duration::ZERO),
-            FromDoor::DoorWelcome { .. } | FromDoor::DoorOthers { .. } | FromDoor::DoorPulse => {}
+            FromDoor::DoorWelcome { .. } | FromDoor::DoorOthers { .. } | FromDoor::DoorCount { .. } | FromDoor::DoorPulse => {}
         }
     }
 }

@@ -3,27 +3,23 @@
 //! The peer chooses when to call a door, and which (`link/src/carrier.rs`). To it, either end of such a WebSocket is only an
 //! [address](wire::is_carried).
 
+mod proxy;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
-use hyper::Uri;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::connect::proxy::Tunnel;
-use hyper_util::client::proxy::matcher::Matcher;
 use peer::{DoorCall, MAX_DATAGRAM};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, SignatureScheme};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tower_service::Service;
 use wire::{Bytes, CARRIER, DoorUrl, Map};
 
 use crate::mail::{Carried, Mail};
@@ -94,8 +90,7 @@ pub fn ciphers() -> rustls::crypto::CryptoProvider {
 }
 
 async fn call_door(url: &DoorUrl, outgoing: mpsc::Receiver<Vec<u8>>, mail: &mpsc::Sender<Mail>) -> Result<()> {
-    let tcp = connect(url).await?;
-    tcp.set_nodelay(true)?;
+    let tcp = proxy::connect(url).await?;
     if !url.is_secure() {
         return upgrade(tcp, url, outgoing, mail).await;
     }
@@ -106,21 +101,6 @@ async fn call_door(url: &DoorUrl, outgoing: mpsc::Receiver<Vec<u8>>, mail: &mpsc
         .with_no_client_auth();
     let name = ServerName::try_from(url.host().to_owned())?;
     upgrade(tokio_rustls::TlsConnector::from(Arc::new(config)).connect(name, tcp).await?, url, outgoing, mail).await
-}
-
-/// Through the proxy that `HTTPS_PROXY`, `HTTP_PROXY` or `ALL_PROXY` names, unless `NO_PROXY` exempts the door.
-async fn connect(url: &DoorUrl) -> Result<TcpStream> {
-    let scheme = if url.is_secure() { "https" } else { "http" };
-    let host = if url.host().contains(':') { format!("[{}]", url.host()) } else { url.host().into() };
-    let door: Uri = format!("{scheme}://{host}:{}", url.port()).parse()?;
-    let mut connector = HttpConnector::new();
-    connector.enforce_http(false);
-    let Some(proxy) = Matcher::from_env().intercept(&door) else { return Ok(connector.call(door).await?.into_inner()) };
-    let mut tunnel = Tunnel::new(proxy.uri().clone(), connector);
-    if let Some(password) = proxy.basic_auth() {
-        tunnel = tunnel.with_auth(password.clone());
-    }
-    Ok(tunnel.call(door).await.with_context(|| format!("through the proxy {}", proxy.uri()))?.into_inner())
 }
 
 async fn upgrade(

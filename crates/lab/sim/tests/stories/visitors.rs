@@ -1,0 +1,236 @@
+//! A visitor's key is no machine, and its page is one login however often it connects.
+
+use api::{InviteOptions, Outcome, Reply, Request};
+use driftmoor_sim::{Loopback, Page};
+use protocol::{Admission, Cause, Moderation, Refusal};
+use rules::{Action, Letter};
+use wire::{ActionId, CellId, Invite, Screening};
+
+use crate::doors::{ADA, DOORS, folder, moderate, outcome_of, sails_about, say, secs, time_to_play, visitor, world};
+
+fn invite(world: &mut Loopback, screening: Screening) -> Invite {
+    let options = InviteOptions { screening: Some(screening), ..Default::default() };
+    let wanted = |reply| if let Reply::Invite { invite, .. } = reply { invite.parse().ok() } else { None };
+    world.ask(ADA, |tag| Request::Invite { tag, options: options.clone() }, wanted).unwrap()
+}
+
+/// A machine that has not started, with the key of `owner` or else one of its own.
+fn machine(world: &mut Loopback, owner: Option<usize>, invite: Invite) -> usize {
+    let number = world.everybody().len();
+    world.add(folder(owner.unwrap_or(number), number, invite.world, Some(invite)));
+    number
+}
+
+/// A browser that has only the key of `owner`, and a link.
+fn page_of(world: &mut Loopback, owner: usize, door: usize) -> usize {
+    let invite = invite(world, Screening::None);
+    let page = machine(world, Some(owner), invite);
+    world.visit(page, Page { door, ..Page::default() });
+    page
+}
+
+fn reconnect(world: &mut Loopback, page: usize, door: usize) {
+    world.kill(&[page]);
+    world.page(page).door = door;
+    world.start(&[page]);
+}
+
+fn act(id: u64, text: &str, retry: bool) -> Request {
+    Request::Act { id: ActionId(id), action: say(text), retry, nonce: Some(7), cell: None }
+}
+
+fn chat(world: &mut Loopback) -> Vec<String> {
+    world.look(ADA).unwrap().view.chat.iter().map(|line| line.text.clone()).collect()
+}
+
+fn is_fenced(world: &Loopback, peer: usize) -> bool {
+    world.status(peer).waiting.iter().any(|it| it.cause == Cause::PlayingElsewhere)
+}
+
+/// Bug 1251.
+#[test]
+fn an_open_page_does_not_keep_its_keys_dead_voter_up() {
+    let (mut world, di) = (world(1), 3);
+    let phone = page_of(&mut world, di, DOORS[0]);
+    time_to_play(&mut world, phone);
+    world.kill(&[di]);
+    world.run_for(secs(30));
+    assert!(world.status(ADA).hosted.iter().all(|it| !it.voters.contains(&world.id(di))));
+    world.kill(&DOORS[1..]);
+    sails_about(&mut world, phone);
+}
+
+/// Bug 1246.
+#[test]
+fn a_key_plays_in_a_page_while_its_peer_votes_and_even_at_its_own_door() {
+    for (owner, leavers) in [(ADA, &DOORS[1..]), (DOORS[0], &[ADA, DOORS[1]][..]), (DOORS[0], &[][..])] {
+        let mut world = world(0);
+        time_to_play(&mut world, owner);
+        let invite = invite(&mut world, Screening::None);
+        world.run_for(secs(2));
+        world.leave(leavers);
+        let phone = machine(&mut world, Some(owner), invite);
+        world.visit(phone, Page { door: DOORS[0], ..Page::default() });
+        assert!(time_to_play(&mut world, phone) < secs(3));
+        sails_about(&mut world, phone);
+        world.run_for(secs(30));
+        assert!(time_to_play(&mut world, phone) < secs(1) && is_fenced(&world, owner));
+        assert_eq!(world.status(DOORS[0]).partners_down, 0);
+    }
+}
+
+/// Bug 1240. Each connection that got nowhere has had a login signed.
+#[test]
+fn a_page_that_comes_back_after_a_later_login_neither_acts_nor_posts_nor_logs_that_out() {
+    for futile_connections in [0, 3] {
+        let mut world = world(2);
+        let phone = visitor(&mut world, DOORS[0]);
+        time_to_play(&mut world, phone);
+        world.set_udp(phone, false);
+        for _ in 0..futile_connections {
+            reconnect(&mut world, phone, DOORS[0]);
+            world.run_for(secs(1));
+        }
+        let invite = world.folder(phone).invite.clone().unwrap();
+        let laptop = machine(&mut world, Some(phone), invite);
+        world.start(&[laptop]);
+        time_to_play(&mut world, laptop);
+
+        world.set_udp(phone, true);
+        reconnect(&mut world, phone, DOORS[1]);
+        world.request(phone, Request::Post { tag: 900, to: world.id(ADA), action: letter("old"), nonce: Some(1) });
+        assert_eq!(outcome_of(&mut world, phone, act(70, "old", true)), Outcome::Unknown);
+        world.run_for(secs(10));
+        assert!(is_fenced(&world, phone) && time_to_play(&mut world, laptop) < secs(1));
+        assert!(!chat(&mut world).contains(&"old".into()) && letters(&mut world, ADA) == Some(0));
+
+        // Its player loads it again.
+        world.page(phone).login = Default::default();
+        reconnect(&mut world, phone, DOORS[1]);
+        time_to_play(&mut world, phone);
+    }
+}
+
+/// Bug 1242.
+#[test]
+fn a_reconnect_keeps_the_order_of_actions_whichever_is_repeated_first() {
+    let mut world = world(2);
+    let di = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, di);
+    reconnect(&mut world, di, DOORS[1]);
+    world.request(di, act(52, "second", true));
+    world.request(di, act(51, "first", true));
+    world.run_for(secs(3));
+    assert!(matches!(outcome_of(&mut world, di, act(54, "fourth", false)), Outcome::Saved { .. }));
+
+    reconnect(&mut world, di, DOORS[0]);
+    assert_eq!(outcome_of(&mut world, di, act(53, "third", true)), Outcome::Refused { why: Refusal::Overtaken });
+    assert!(matches!(outcome_of(&mut world, di, act(55, "fifth", true)), Outcome::Saved { .. }));
+    assert_eq!(chat(&mut world), ["hello", "first", "second", "fourth", "fifth"]);
+}
+
+fn letter(text: &str) -> Action {
+    let letter = Letter { sent: 100, text: text.into(), home: None, festival: None };
+    Action::Letter { name: "A".into(), letter, nonce: Some(1) }
+}
+
+fn peek(world: &mut Loopback, peer: usize, cell: Option<CellId>) -> Option<Box<api::Scene>> {
+    let answer = |reply| match reply {
+        Reply::Peek { scene, .. } => Some(Some(scene)),
+        Reply::Error { tag: Some(901), .. } => Some(None),
+        _ => None,
+    };
+    world.ask(peer, |_| Request::Peek { tag: 901, cell }, answer).unwrap()
+}
+
+fn letters(world: &mut Loopback, peer: usize) -> Option<usize> {
+    peek(world, peer, None).map(|scene| scene.friends.iter().map(|it| it.received.len()).sum())
+}
+
+/// Bug 1243.
+#[test]
+fn a_door_that_lags_shows_a_visitor_no_older_island_or_mailbox_than_it_has_seen() {
+    let mut world = world(0);
+    let di = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, di);
+    let far = CellId((world.look(ADA).unwrap().cell.0 + 1) % 16);
+    world.save(ADA, Action::Sail { cell: far }).unwrap();
+    world.run_for(secs(8));
+    world.set_online(DOORS[1], false);
+    time_to_play(&mut world, ADA);
+    world.request(ADA, Request::Post { tag: 900, to: world.id(di), action: letter("noon"), nonce: None });
+    world.run_for(secs(2));
+    let seen = peek(&mut world, di, Some(far)).unwrap().version;
+    assert_eq!(letters(&mut world, di), Some(1));
+
+    world.kill(&[ADA, DOORS[0]]);
+    world.set_online(DOORS[1], true);
+    reconnect(&mut world, di, DOORS[1]);
+    world.run_for(secs(5));
+    assert!(peek(&mut world, di, Some(far)).is_none_or(|it| it.version >= seen));
+    assert_ne!(letters(&mut world, di), Some(0));
+}
+
+/// Bugs 1332 and 1245.
+#[test]
+fn visitors_hear_of_their_approval_within_seconds_and_have_it_at_once_at_their_next_door() {
+    let mut world = world(0);
+    let link = invite(&mut world, Screening::Probation);
+    let visitors = [(); 12].map(|()| machine(&mut world, None, link.clone()));
+    for page in visitors {
+        world.visit(page, Page { door: DOORS[0], ..Page::default() });
+        world.look(page).unwrap();
+    }
+    assert_eq!(outcome_of(&mut world, visitors[0], act(1, "early", false)), Outcome::Refused { why: Refusal::OnProbation });
+    let players = visitors.map(|it| world.id(it)).into();
+    moderate(&mut world, Moderation::Approve { players });
+    world.run_for(secs(8));
+    for page in visitors {
+        assert!(matches!(outcome_of(&mut world, page, act(2, "approved", false)), Outcome::Saved { .. }));
+        reconnect(&mut world, page, DOORS[1]);
+        assert!(matches!(outcome_of(&mut world, page, act(3, "still", false)), Outcome::Saved { .. }));
+    }
+}
+
+/// Bug 1327.
+#[test]
+fn a_banned_visitor_who_comes_again_is_told_so_at_once() {
+    let mut world = world(0);
+    let visitors = [(); 12].map(|()| visitor(&mut world, DOORS[0]));
+    for page in visitors {
+        time_to_play(&mut world, page);
+    }
+    let players = visitors.map(|it| world.id(it)).into();
+    moderate(&mut world, Moderation::Ban { players, seconds: None });
+    world.run_for(secs(5));
+    for page in visitors {
+        world.page(page).login = Default::default();
+        reconnect(&mut world, page, DOORS[0]);
+        world.run_for(secs(1));
+        assert!(matches!(world.status(page).admission, Admission::Banned { .. }));
+    }
+}
+
+/// Bug 1244.
+#[test]
+fn a_new_link_pardons_an_expelled_browser_and_its_old_one_does_not() {
+    let mut world = world(0);
+    let di = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, di);
+    let (maker, guest) = (world.id(ADA), world.id(di));
+    let listed = |reply| if let Reply::Invitations { invites, .. } = reply { Some(invites) } else { None };
+    let invites = world.ask(ADA, |tag| Request::Invitations { tag, maker }, listed).unwrap();
+    let hers = invites.iter().find(|it| it.guests.iter().any(|it| it.peer == guest)).unwrap().id;
+    world.ask(ADA, |tag| Request::Expel { tag, maker, invite: hers, guest: Some(guest) }, listed).unwrap();
+    world.run_for(secs(5));
+    world.page(di).login = Default::default();
+    reconnect(&mut world, di, DOORS[0]);
+    world.run_for(secs(5));
+    assert!(matches!(world.status(di).admission, Admission::Expelled { .. }));
+
+    let (pardon, browser) = (invite(&mut world, Screening::None), world.page(di).clone());
+    let again = machine(&mut world, Some(di), pardon);
+    world.kill(&[di]);
+    world.visit(again, Page { login: Default::default(), ..browser });
+    assert!(time_to_play(&mut world, again) < secs(5));
+}
