@@ -16,7 +16,7 @@ use crate::message::Hint;
 use crate::{Batch, Edit, Key, Peer};
 
 /// The records that the page gets just as they are written.
-const KEPT: &[Record] = &[Record::Shown, Record::SeenPosition, Record::Bearing];
+const KEPT: &[Record] = &[Record::Shown, Record::SeenPosition, Record::Bearing, Record::Serials];
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Memory {
