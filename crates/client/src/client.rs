@@ -20,8 +20,8 @@ use crate::{Address, Error, Sight};
 const FIRST_LOOK: Duration = Duration::from_secs(1);
 /// Between retries of an action whose outcome is unknown.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-/// Clients that chose one id would all choose the next too, so each skips up to this many.
-const SCATTER: u64 = 1024;
+/// Clients that count on from one id would all choose the same, so each skips up to this many.
+const SCATTER: u64 = 1 << 16;
 /// Requests that wait for a connection, and replies that wait for a slow reader of [`Client::news`].
 const QUEUE: usize = 256;
 /// As many as fit in [`MAX_REQUEST`].
@@ -37,7 +37,9 @@ pub struct Client<D: Dialect> {
     news: broadcast::Sender<ReplyIn<D>>,
     /// Tells this client's actions from another's that have the same ids.
     nonce: u64,
+    /// The last id that this client has chosen, and the highest that it knows to be taken.
     last_action: Arc<AtomicU64>,
+    known_action: Arc<AtomicU64>,
     last_tag: Arc<AtomicU32>,
 }
 
@@ -73,7 +75,8 @@ impl<D: Dialect> Client<D> {
         };
         tokio::spawn(session.run(connection));
         let nonce = RandomState::new().hash_one(SystemTime::now());
-        Ok(Self { player, world, commands, sight, news, nonce, last_action: Arc::default(), last_tag: Arc::default() })
+        let (last_action, known_action, last_tag) = Default::default();
+        Ok(Self { player, world, commands, sight, news, nonce, last_action, known_action, last_tag })
     }
 
     pub fn player(&self) -> PlayerId {
@@ -135,7 +138,11 @@ impl<D: Dialect> Client<D> {
                     Ok(Reply::Outcome { outcome: taken @ Outcome::Refused { why: Refusal::IdTaken }, .. }) => {
                         so_far = taken;
                         self.learn_last_action().await;
-                        self.last_action.fetch_add(RandomState::new().hash_one(id) % SCATTER, Relaxed);
+                        // Under a new id it would land after an action that was asked for later.
+                        if self.last_action.load(Relaxed) != id.0 {
+                            return Outcome::Refused { why: Refusal::Overtaken };
+                        }
+                        self.known_action.fetch_max(id.0 + 1, Relaxed);
                         (id, retry) = (self.next_action(), false);
                     }
                     Ok(Reply::Outcome { outcome, .. }) if !matches!(outcome, Outcome::Unknown) => return outcome,
@@ -153,7 +160,7 @@ impl<D: Dialect> Client<D> {
 
     async fn learn_last_action(&self) {
         if let Ok(scene) = self.look().await {
-            self.last_action.fetch_max(scene.last_action().0, Relaxed);
+            self.known_action.fetch_max(scene.last_action().0, Relaxed);
         }
     }
 
@@ -161,8 +168,11 @@ impl<D: Dialect> Client<D> {
     fn next_action(&self) -> ActionId {
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
         let now = if now < FREE_IDS { now } else { 0 };
-        let known = self.sight.borrow().scene.as_ref().map_or(0, |scene| scene.last_action().0);
-        self.last_action.fetch_max(now.max(known), Relaxed);
+        let shown = self.sight.borrow().scene.as_ref().map_or(0, |scene| scene.last_action().0);
+        let known = shown.max(self.known_action.load(Relaxed));
+        let is_anothers = known > now.max(self.last_action.load(Relaxed));
+        let skip = if is_anothers { RandomState::new().hash_one(known) % SCATTER } else { 0 };
+        self.last_action.fetch_max(now.max(known + skip), Relaxed);
         ActionId(self.last_action.fetch_add(1, Relaxed)).next()
     }
 

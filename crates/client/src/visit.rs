@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tokio_tungstenite::tungstenite::Message;
-use wire::{Data, DoorUrl, Identity, Invite, Loan, PeerId};
+use wire::{ActionId, Data, DoorUrl, Identity, Invite, Loan, PeerId};
 
 use crate::connection::{Socket, lost, upgrade};
 use crate::{Connection, Error};
@@ -142,6 +142,15 @@ impl Visit {
         }
     }
 
+    async fn finds_another_door(self) -> bool {
+        for door in self.doors().iter().skip(1) {
+            if let Ok(Ok(_)) = timeout(SILENCE, self.knock(door)).await {
+                return true;
+            }
+        }
+        false
+    }
+
     fn learn(&self, doors: &[String]) {
         let known = &mut self.remembered().doors;
         for named in doors.iter().rev().filter_map(|url| url.parse().ok()) {
@@ -231,16 +240,20 @@ impl Visit {
         replies: &mpsc::UnboundedSender<Result<Message, Error>>,
     ) -> Result<(), Error> {
         let [mut heard, mut pulsed, mut lent] = [Instant::now(); 3];
-        let mut parts = String::new();
+        let (mut parts, mut scouting) = (String::new(), JoinSet::new());
         loop {
             let message = tokio::select! {
                 biased;
                 message = socket.next() => message.ok_or_else(|| lost("the door closed it"))?.map_err(lost)?,
                 request = requests.recv() => {
                     let Some(request) = request else { return Ok(()) };
+                    if let Some(id) = action_in(&request) {
+                        self.login().note_action(id);
+                    }
                     socket.send(request).await.map_err(lost)?;
                     continue;
                 }
+                Some(Ok(true)) = scouting.join_next() => return Err(lost("the door has lost the other peers")),
                 () = tokio::time::sleep_until(heard + SILENCE) => return Err(lost(GONE_SILENT)),
             };
             heard = Instant::now();
@@ -262,7 +275,11 @@ impl Visit {
             };
             match message.to_text().ok().filter(|text| text.starts_with(r#"{"type":"door_"#)) {
                 Some(text) => {
-                    if let Some(answer) = self.hear(serde_json::from_str(text).map_err(lost)?)? {
+                    let message = serde_json::from_str(text).map_err(lost)?;
+                    if message == FromDoor::DoorCutOff && scouting.is_empty() {
+                        scouting.spawn(self.clone().finds_another_door());
+                    }
+                    if let Some(answer) = self.hear(message)? {
                         say(&mut socket, &answer).await?;
                     }
                 }
@@ -295,10 +312,15 @@ impl Visit {
                 return Err(Error::Lost(message));
             }
             FromDoor::DoorRefuses { message, .. } => return Err(Error::Declined(message)),
-            FromDoor::DoorWelcome { .. } | FromDoor::DoorPulse => {}
+            FromDoor::DoorWelcome { .. } | FromDoor::DoorCutOff | FromDoor::DoorPulse => {}
         }
         Ok(None)
     }
+}
+
+fn action_in(request: &Message) -> Option<ActionId> {
+    let request: serde_json::Value = serde_json::from_str(request.to_text().ok()?).ok()?;
+    request["id"].as_u64().filter(|_| request["type"] == "act").map(ActionId)
 }
 
 async fn tunnel(proxy: SocketAddr, door: &DoorUrl) -> std::io::Result<TcpStream> {

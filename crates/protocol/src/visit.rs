@@ -1,7 +1,7 @@
 //! What a visitor's page and its door say to each other, beside the client protocol and on the same WebSocket.
 
 use serde::{Deserialize, Serialize};
-use wire::{Data, Hash, PeerId, PlayerId, Question};
+use wire::{ActionId, Data, Hash, PeerId, PlayerId, Question};
 
 pub const PATH: &str = "/door/visit";
 /// A visitor's lineage at its longest, and all the players whom it can mute.
@@ -44,6 +44,8 @@ pub enum FromDoor {
     DoorCount {
         bytes: u64,
     },
+    /// It seems to have lost the other peers. The page goes to another door, if one answers. It is repeated while that lasts.
+    DoorCutOff,
     /// After half a second in which it has said nothing else.
     DoorPulse,
 }
@@ -67,6 +69,8 @@ pub struct Resumption {
     pub login: u32,
     /// From 1, and higher at each visit.
     pub reconnects: u32,
+    /// The highest that the page has sent to any door.
+    pub last_action: ActionId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,23 +122,31 @@ pub enum ToDoor {
 
 /// The page's side of [`Resumption`].
 #[derive(Clone, Copy, Debug, Default)]
-pub struct PageLogin(Option<Resumption>);
+pub struct PageLogin {
+    held: Option<u32>,
+    reconnects: u32,
+    last_action: ActionId,
+}
 
 impl PageLogin {
     pub fn note(&mut self, kept: &Kept) {
-        self.0 = self.0.or(kept.login.map(|login| Resumption { login, reconnects: 0 }));
+        self.held = self.held.or(kept.login);
+    }
+
+    pub fn note_action(&mut self, id: ActionId) {
+        self.last_action = self.last_action.max(id);
     }
 
     /// For the next visit.
     pub fn resume(&mut self) -> Option<Resumption> {
-        let held = self.0.as_mut()?;
-        held.reconnects += 1;
-        Some(*held)
+        let login = self.held?;
+        self.reconnects += 1;
+        Some(Resumption { login, reconnects: self.reconnects, last_action: self.last_action })
     }
 
     /// Whether a door may have the login with this number signed.
     pub fn allows(self, login: u32) -> bool {
-        self.0.is_none_or(|held| held.login == login)
+        self.held.is_none_or(|held| held == login)
     }
 }
 

@@ -13,8 +13,8 @@ const RETRY_MS = 250;
  * within the five seconds that are promised.
  */
 const SILENCE_MS = 4000;
-/** Clients that chose one id would all choose the next too, so each skips up to this many. */
-const SCATTER = 1024;
+/** Clients that count on from one id would all choose the same, so each skips up to this many. */
+const SCATTER = 1 << 16;
 /** In bytes. A peer hangs up on a longer one. */
 const MAX_REQUEST = 256 << 10;
 /** As many as fit in a request. */
@@ -138,7 +138,9 @@ export class CoreClient<D extends Dialect> {
         await this.pause();
       } else if ("refused" in outcome && outcome.refused.why === "id_taken") {
         const scene = await this.look().catch(() => null);
-        request = { ...request, id: this.nextAction(scene, Math.floor(Math.random() * SCATTER)), retry: false };
+        // Under a new id it would land after an action that was asked for later.
+        if (this.lastAction !== request.id) return { refused: { why: "overtaken" } };
+        request = { ...request, id: this.nextAction(Math.max(request.id + 1, scene?.last_action ?? 0)), retry: false };
       } else {
         return outcome;
       }
@@ -285,9 +287,10 @@ export class CoreClient<D extends Dialect> {
   }
 
   /** The time in microseconds, so that a player's clients seldom choose the same, unless that has been passed. */
-  private nextAction(scene = this.sight.scene, skip = 0): ActionId {
-    const now = Math.floor((Date.now() + Math.random()) * 1000);
-    return (this.lastAction = Math.max(this.lastAction, scene?.last_action ?? 0, now < FREE_IDS ? now : 0) + 1 + skip);
+  private nextAction(taken = this.sight.scene?.last_action ?? 0): ActionId {
+    const clock = Math.floor((Date.now() + Math.random()) * 1000);
+    const own = Math.max(this.lastAction, clock < FREE_IDS ? clock : 0);
+    return (this.lastAction = 1 + (taken > own ? taken + Math.floor(Math.random() * SCATTER) : own));
   }
 
   private async question<Q extends Question<D>, A extends string = Q["type"]>(

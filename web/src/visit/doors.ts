@@ -36,6 +36,7 @@ type FromDoor =
   | { type: "door_others"; doors: string[] }
   | { type: "door_memory"; memory: string; login?: number | null; has_used_invite?: boolean }
   | { type: "door_count"; bytes: number }
+  | { type: "door_cut_off" }
   | { type: "door_pulse" };
 
 /** All that a visitor has of one world, beside the key. */
@@ -146,6 +147,8 @@ export class Doors {
   readonly page = drawNonce();
   /** Once a cell has taken this page's login, each visit goes on with that, and takes over from no later one. */
   held: { login: number; reconnects: number } | null = null;
+  /** The highest that has been sent. A door that is told of it does no earlier action to a later island. */
+  lastAction = 0;
 
   constructor(readonly options: Options) {}
 
@@ -194,6 +197,7 @@ class Line implements Socket {
   private pulsedAt = 0;
   private lentAt = 0;
   private parts = "";
+  private isScouting = false;
   /** Of the doors that were full or closed. */
   private readonly refusals = new Map<string, string>();
 
@@ -231,7 +235,8 @@ class Line implements Socket {
     const [{ page, held }, { name, lastLogin, memory }] = [this.doors, ticket];
     if (held) held.reconnects++;
     const [loan, invite] = [lend(key, ticket.world, at.welcome.key), ticket.newInvite ?? ticket.invite];
-    const visit = { player: key.player, loan, invite, name, last_login: lastLogin, memory, page, resumes: held };
+    const resumes = held && { ...held, last_action: this.doors.lastAction };
+    const visit = { player: key.player, loan, invite, name, last_login: lastLogin, memory, page, resumes };
     this.say({ type: "door_visit", ...visit });
     this.pulsedAt = this.lentAt = Date.now();
     this.awaitPulse(at);
@@ -240,6 +245,8 @@ class Line implements Socket {
   }
 
   send(text: Parameters<Socket["send"]>[0]): void {
+    const request: { type: string; id: number } = JSON.parse(String(text));
+    if (request.type === "act") this.doors.lastAction = Math.max(this.doors.lastAction, request.id);
     this.at?.socket.send(text);
   }
 
@@ -249,7 +256,7 @@ class Line implements Socket {
   }
 
   private say(message: object): void {
-    this.send(JSON.stringify(message));
+    this.at?.socket.send(JSON.stringify(message));
   }
 
   /** A locked phone's timers stand still, and its door has long given it up. */
@@ -279,6 +286,22 @@ class Line implements Socket {
       this.doors.lost = at.url;
       this.doors.demote(at.url);
     }
+    this.doors.set(null);
+    this.end();
+  }
+
+  /** Its door may only lack hosts that are away, so it is left for one that answers, and not otherwise. */
+  private async scout(at: Reached): Promise<void> {
+    if (this.isScouting) return;
+    const { ticket } = this.doors.options;
+    this.isScouting = true;
+    const others = ticket.doors.filter((url) => url !== at.url);
+    const other = await reach(others, ({ world }) => world === ticket.world);
+    this.isScouting = false;
+    other?.socket.close();
+    if (!other || this.at !== at) return;
+    this.doors.demote(at.url);
+    this.doors.learn(other.url, []);
     this.doors.set(null);
     this.end();
   }
@@ -317,6 +340,8 @@ class Line implements Socket {
       this.isInUse = true;
       this.isLoggedIn ||= text.startsWith('{"type":"events"');
       this.passOn(text);
+    } else if (message.type === "door_cut_off") {
+      void this.scout(at);
     } else if (message.type === "door_count") {
       this.say(message);
     } else if (message.type === "door_asks") {

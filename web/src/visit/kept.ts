@@ -55,12 +55,15 @@ export function adopt(key: Key): void {
 }
 
 /**
- * Stores it, and says whether it has. It does not replace that of another key, that of a tab which has logged in since, or that
- * of another world before its own link has been seen to work.
+ * Stores it, and says whether it has. It replaces neither that of another key, nor that of a tab which has logged in since. Of
+ * other worlds' it replaces only the one that this page found when it was `loadedIn`, and only once its own link has worked.
  */
-export function keepTicket(key: Key, ticket: Ticket): boolean {
+export function keepTicket(key: Key, ticket: Ticket, loadedIn: string | undefined): boolean {
   const kept = read("ticket");
-  const isBetter = kept?.world === ticket.world ? kept.lastLogin <= ticket.lastLogin : !kept || !ticket.newInvite;
+  const isBetter =
+    kept?.world === ticket.world
+      ? kept.lastLogin <= ticket.lastLogin
+      : !kept || (kept.world === loadedIn && !ticket.newInvite);
   const isKept = isBetter && read("key") === key.text;
   if (isKept) write("ticket", ticket);
   return isKept;

@@ -74,10 +74,10 @@ async function getTicket(): Promise<Ticket | null> {
 async function visit(): Promise<void> {
   const ticket = await getTicket();
   if (!ticket) return say("You need a link to come in. Ask a player of this world for one.");
-  const key = keptKey()!;
+  const [key, loadedIn] = [keptKey()!, read("ticket")?.world];
   const keep = () => {
     // A screenshot would show the invite. Where it is not stored, a reload needs it.
-    if (keepTicket(key, ticket) && !isLost() && location.hash) history.replaceState(null, "", location.pathname);
+    if (keepTicket(key, ticket, loadedIn) && !isLost() && location.hash) history.replaceState(null, "", location.pathname);
   };
   keep();
   // Both are missing on plain HTTP.

@@ -24,6 +24,8 @@ const PAGE: ClientId = ClientId(0);
 const PULSE: Duration = Duration::from_millis(500);
 /// After a pause this long the page has gone to another door, and this peer's packets would only mislead the cell.
 const GIVEN_UP: Duration = Duration::from_secs(4);
+/// Between warnings that this door is cut off. At each, the page calls the other doors.
+const WARN_AGAIN: Duration = Duration::from_secs(3);
 /// Datagrams in one turn, so that a flood at one port holds up no other visitor.
 const MAX_TURN: usize = 64;
 
@@ -54,6 +56,7 @@ pub struct Visitor {
     doors: Option<Vec<String>>,
     step: watch::Receiver<Doorstep>,
     spoke_at: Time,
+    warned_at: Time,
     effects: Vec<Effect>,
 }
 
@@ -100,6 +103,7 @@ impl Visitor {
             doors: None,
             step: door.step.clone(),
             spoke_at: Time(0),
+            warned_at: Time(0),
             effects: Vec::new(),
         })
     }
@@ -135,10 +139,6 @@ impl Visitor {
             let admission = self.peer.admission();
             if admission.is_turned_away() && admission != Admission::Unapproved {
                 return Err(Refusal(DoorRefusal::Unfit, admission.to_string()));
-            }
-            // The page then tries another door, and comes back if none answers.
-            if self.peer.is_door_cut_off() && self.step.borrow().doors_for(self.peer.lineage()).len() > 1 {
-                return Ok(());
             }
             let wake = self.peer.next_wake().min(self.spoke_at + PULSE).max(now);
             if std::mem::replace(&mut due, wake) != wake || timer.is_elapsed() {
@@ -220,7 +220,8 @@ impl Visitor {
     fn tell_the_page(&mut self, now: Time, replies: Vec<Reply>) {
         let questions = Vec::from_iter(self.peer.take_questions().into_iter().map(|it| (it.id(), it)));
         let asks = (!questions.is_empty()).then_some(FromDoor::DoorAsks { questions });
-        for message in [self.peer.take_memory().map(FromDoor::DoorMemory), asks, self.news_of_doors()].iter().flatten() {
+        let memory = self.peer.take_memory().map(FromDoor::DoorMemory);
+        for message in [memory, asks, self.news_of_doors(), self.warning(now)].iter().flatten() {
             self.line.push(Kind::Other, json(message));
         }
         for reply in replies {
@@ -234,6 +235,14 @@ impl Visitor {
         }
         self.spoke_at = now;
         self.outbox.send_now();
+    }
+
+    fn warning(&mut self, now: Time) -> Option<FromDoor> {
+        if now - self.warned_at < WARN_AGAIN || !self.peer.is_door_cut_off() {
+            return None;
+        }
+        self.warned_at = now;
+        Some(FromDoor::DoorCutOff)
     }
 
     /// Whom the visitor can trust depends on its lineage, and on today's order.

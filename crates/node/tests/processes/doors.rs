@@ -249,6 +249,7 @@ async fn join_up(caller: Option<impl AsyncRead + AsyncWrite + Unpin>, door: Sock
 
 fn tls_server(chain: &str, key: &str) -> TlsAcceptor {
     let (chain, key) = (CertificateDer::from_pem_file(chain).unwrap(), PrivateKeyDer::from_pem_file(key).unwrap());
+    #[expect(deprecated, reason = "the door has no other provider either")]
     let config = rustls::ServerConfig::builder().with_no_client_auth().with_single_cert(vec![chain], key);
     Arc::new(config.unwrap()).into()
 }

@@ -8,7 +8,7 @@ use wire::{Contact, Door, DoorUrl, Time};
 
 use super::Peer;
 
-/// A player who is not in play asks somebody more often than this.
+/// A player who is not in play asks somebody more often than this, and a crossing is over sooner.
 const CUT_OFF: Duration = Duration::from_secs(3);
 
 impl Peer {
@@ -33,9 +33,9 @@ impl Peer {
     pub fn is_door_cut_off(&self) -> bool {
         let (net, admission) = (&self.env.net, self.admission());
         let waits_anyway = admission.is_queued() || admission == Admission::Unapproved;
-        let is_trying = self.player.is_wanted() && !self.player.is_in_play() && !self.player.is_fenced();
+        let is_stalled = self.player.stalled_for(net.now) >= CUT_OFF;
         let door = self.visitor.as_ref().map(|it| it.nearby).or(net.links.answering_door());
-        let Some(door) = door.filter(|_| is_trying && !waits_anyway) else { return false };
+        let Some(door) = door.filter(|_| is_stalled && !waits_anyway) else { return false };
         net.now - net.links.last_heard_beyond(door.id).unwrap_or(net.booted) >= CUT_OFF
     }
 

@@ -1,7 +1,9 @@
 //! What keeps the player from acting.
 
+use std::time::Duration;
+
 use protocol::{Admission, Cause, Wait};
-use wire::{CellId, PeerId};
+use wire::{CellId, PeerId, Time};
 
 use super::{Place, Player};
 use crate::env::Env;
@@ -24,6 +26,12 @@ pub(crate) struct Hold<'a> {
 impl Player {
     pub fn is_fenced(&self) -> bool {
         matches!(self.place, Place::Out(_, Wait::PlayingElsewhere))
+    }
+
+    /// For how long it has been trying to play in vain.
+    pub fn stalled_for(&self, now: Time) -> Duration {
+        let is_trying = self.is_wanted && !self.is_in_play() && !matches!(self.place, Place::Out(..));
+        if is_trying { now - self.able_at } else { Duration::ZERO }
     }
 
     pub fn unreached(&self) -> Option<CellId> {

@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
 use wire::{ActionId, CellId, Version};
 
 use crate::cell::RequestKey;
@@ -29,7 +30,23 @@ pub(super) struct Islands {
     overtaken: Option<ActionId>,
 }
 
+/// What a page carries from one connection to the next.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LastIsland {
+    here: Option<CellId>,
+    overtaken: Option<ActionId>,
+}
+
 impl Islands {
+    pub fn last(&self) -> LastIsland {
+        LastIsland { here: self.here, overtaken: self.overtaken }
+    }
+
+    /// The page has sent its earlier doors requests up to `highest`.
+    pub fn resume(&mut self, LastIsland { here, overtaken }: LastIsland, highest: ActionId) {
+        (self.here, self.overtaken, self.highest) = (here, overtaken, Some(highest));
+    }
+
     /// A client has been shown the avatar in this cell, perhaps before it was found.
     pub fn on_shown(&mut self, cell: CellId) {
         self.here.get_or_insert(cell);

@@ -52,7 +52,7 @@ impl Loopback {
         self.start(&[peer]);
     }
 
-    /// Whether its door would hang up, so that it tries another.
+    /// Whether its door would tell it to try another.
     pub fn is_sent_on(&self, visitor: usize) -> bool {
         self.machines[visitor].process.as_ref().is_some_and(|peer| peer.is_door_cut_off())
     }

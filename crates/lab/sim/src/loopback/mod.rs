@@ -316,6 +316,9 @@ impl Loopback {
     }
 
     pub fn request(&mut self, peer: usize, request: Request) {
+        if let (Some(page), Request::Act { id, .. }) = (&mut self.machines[peer].page, &request) {
+            page.login.note_action(*id);
+        }
         self.step(peer, Some(Delivery::Input(Input::Request(CLIENT, request.encode()))));
     }
 

@@ -1,5 +1,7 @@
 //! A visitor's key is no machine, and its page is one login however often it connects.
 
+use std::time::Duration;
+
 use api::{InviteOptions, Outcome, Reply, Request};
 use driftmoor_sim::{Loopback, Page};
 use protocol::{Admission, Cause, Moderation, Refusal};
@@ -75,7 +77,7 @@ fn a_key_plays_in_a_page_while_its_peer_votes_and_even_at_its_own_door() {
         sails_about(&mut world, phone);
         world.run_for(secs(30));
         assert!(time_to_play(&mut world, phone) < secs(1) && is_fenced(&world, owner));
-        assert_eq!(world.status(DOORS[0]).partners_down, 0);
+        assert!(world.status(DOORS[0]).hosted.iter().all(|it| it.voters_up as usize == it.voters.len()));
     }
 }
 
@@ -127,6 +129,49 @@ fn a_reconnect_keeps_the_order_of_actions_whichever_is_repeated_first() {
     assert_eq!(outcome_of(&mut world, di, act(53, "third", true)), Outcome::Refused { why: Refusal::Overtaken });
     assert!(matches!(outcome_of(&mut world, di, act(55, "fifth", true)), Outcome::Saved { .. }));
     assert_eq!(chat(&mut world), ["hello", "first", "second", "fourth", "fifth"]);
+}
+
+/// Bug 1421. The first door may have followed the avatar, or may never have heard of the painting.
+#[test]
+fn an_action_that_was_meant_for_the_last_island_is_not_done_to_the_next_after_a_reconnect() {
+    for (has_followed, is_repeated_late) in [(false, false), (false, true), (true, false)] {
+        let mut world = world(2);
+        let di = visitor(&mut world, DOORS[0]);
+        time_to_play(&mut world, di);
+        let cell = CellId((world.look(di).unwrap().cell.0 + 1) % 16);
+        let request = |id, action, retry| Request::Act { id: ActionId(id), action, retry, nonce: Some(7), cell: None };
+        let paint = Action::Paint { data: wire::Data(vec![7; 100].into()) };
+        world.page(di).is_closed = !has_followed;
+        world.request(di, request(50, Action::Sail { cell }, false));
+        world.request(di, request(51, paint.clone(), false));
+        world.run_for(Duration::from_millis(5));
+        world.set_online(di, has_followed);
+        world.run_for(secs(2));
+        world.set_online(di, true);
+        world.page(di).is_closed = false;
+        reconnect(&mut world, di, DOORS[1]);
+        world.request(di, request(50, Action::Sail { cell }, true));
+        world.run_for(secs(is_repeated_late.into()));
+        assert_eq!(outcome_of(&mut world, di, request(51, paint, true)), Outcome::Refused { why: Refusal::LeftTheCell });
+        assert_eq!(world.look(di).unwrap().cell, cell);
+    }
+}
+
+/// Bug 1420.
+#[test]
+fn a_door_that_hosts_every_cell_alone_sends_no_visitor_on_at_a_crossing() {
+    let mut world = world(0);
+    let di = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, di);
+    world.leave(&[ADA, DOORS[1]]);
+    world.run_for(secs(10));
+    let cell = CellId((world.look(di).unwrap().cell.0 + 1) % 16);
+    world.request(di, Request::act(ActionId(50), Action::Sail { cell }, false));
+    for _ in 0..1000 {
+        world.run_for(Duration::from_millis(1));
+        assert!(!world.is_sent_on(di));
+    }
+    assert_eq!(world.look(di).unwrap().cell, cell);
 }
 
 fn letter(text: &str) -> Action {

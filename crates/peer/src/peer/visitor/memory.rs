@@ -13,18 +13,18 @@ use crate::cell::Whereabouts;
 use crate::disk::Record;
 use crate::lineages::Bans;
 use crate::message::Hint;
+use crate::player::Carryover;
 use crate::{Batch, Edit, Key, Peer};
 
 /// The records that the page gets just as they are written.
 const KEPT: &[Record] = &[Record::Shown, Record::SeenPosition, Record::Bearing];
 
+/// Browsers have it from earlier releases, so its encoding must not change.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Memory {
+struct Memory {
     chain: Option<Chain>,
     whereabouts: Option<(Whereabouts, u32, Era)>,
     muted: (Key, Bytes),
-    /// To the avatar's cell. It spares the next door a lookup, and is only hearsay there.
-    pub route: Option<Hint>,
 }
 
 /// It follows the [`Memory`]. An earlier release wrote none.
@@ -32,12 +32,18 @@ pub(super) struct Memory {
 pub(super) struct Tail {
     /// The [`KEPT`], and those that show the player's approval.
     records: Vec<(Key, Bytes)>,
-    pub has_met_a_fork: bool,
+    pub carryover: Carryover,
+    /// To the avatar's cell. It spares the next door a lookup, and is only hearsay there.
+    pub route: Option<Hint>,
 }
 
-pub(super) fn read(memory: &[u8]) -> Option<(Memory, Tail)> {
+fn read(memory: &[u8]) -> Option<(Memory, Tail)> {
     let (memory, tail) = decode_head(memory).ok()?;
     Some((memory, decode(tail).unwrap_or_default()))
+}
+
+pub(super) fn tail_of(memory: &[u8]) -> Tail {
+    read(memory).map(|(_, tail)| tail).unwrap_or_default()
 }
 
 fn is_kept(key: Key) -> bool {
@@ -46,7 +52,7 @@ fn is_kept(key: Key) -> bool {
 
 /// For [`Boot::records`](crate::Boot::records), from what [`Peer::take_memory`] gave in an earlier run.
 pub fn visitors_records(memory: &[u8]) -> Vec<(Key, Bytes)> {
-    let Some((Memory { chain, whereabouts, muted, .. }, Tail { mut records, .. })) = read(memory) else {
+    let Some((Memory { chain, whereabouts, muted }, Tail { mut records, .. })) = read(memory) else {
         return Vec::new();
     };
     records.push(muted);
@@ -59,7 +65,7 @@ pub fn visitors_records(memory: &[u8]) -> Vec<(Key, Bytes)> {
 /// For the lab: what a page remembers whose player has been admitted so.
 pub fn visitors_memory(lineage: &wire::Lineage) -> Bytes {
     let muted = Bans::default().record_of_muted();
-    encode(&Memory { chain: Some(lineage.chain()), whereabouts: None, muted, route: None })
+    encode(&Memory { chain: Some(lineage.chain()), whereabouts: None, muted })
 }
 
 /// What has changed since the page was last told.
@@ -68,8 +74,8 @@ pub(super) struct Changes {
     records: BTreeMap<Key, Bytes>,
     has_written: bool,
     has_used_invite: bool,
-    /// What changes without a write: the lead, its coordinator and the login.
-    gist: (Option<Whereabouts>, Option<PeerId>, Option<u32>),
+    /// What changes without a write: the lead, its coordinator, the login and what goes with that.
+    gist: (Option<Whereabouts>, Option<PeerId>, Option<u32>, Carryover),
     told: Option<Kept>,
 }
 
@@ -98,16 +104,17 @@ impl Peer {
         let (whereabouts, login) = (self.player.whereabouts(), self.player.login().map(|it| it.number));
         let lead = whereabouts.map(|(lead, ..)| lead);
         let route = lead.and_then(|lead| self.env.routes.vouched(net.now, lead.cell));
-        let gist = (lead, route.and_then(|it| Some(it.coordinator?.id)), login);
+        let carryover = self.player.carryover();
+        let gist = (lead, route.and_then(|it| Some(it.coordinator?.id)), login, carryover);
         if !std::mem::take(&mut changes.has_written) && changes.gist == gist {
             return None;
         }
         // A lineage from a long invite holds for one run only.
         let chain = net.lineages.own.as_ref().filter(|_| self.applicant.is_none()).map(|it| it.chain());
-        let memory = Memory { chain, whereabouts, muted: net.lineages.bans.record_of_muted(), route: route.cloned() };
+        let memory = Memory { chain, whereabouts, muted: net.lineages.bans.record_of_muted() };
         let mut records = net.lineages.bans.records_of_approval(net.player());
         records.extend(changes.records.clone());
-        let tail = Tail { records, has_met_a_fork: self.player.has_met_a_fork() };
+        let tail = Tail { records, carryover, route: route.cloned() };
         let kept = Kept { memory: Data(encode(&(memory, tail))), login, has_used_invite: changes.has_used_invite };
         changes.gist = gist;
         (changes.told.replace(kept.clone()).as_ref() != Some(&kept)).then_some(kept)

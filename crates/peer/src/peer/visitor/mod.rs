@@ -11,7 +11,7 @@ use protocol::visit::Resumption;
 use protocol::{Moderation, Reply, Request, Tag};
 use wire::{CellId, Contact, Hash, Invite, Loan, Question, Seal, Time};
 
-use self::memory::Changes;
+use self::memory::{Changes, Tail};
 pub use self::memory::{visitors_memory, visitors_records};
 use super::Peer;
 use crate::cell::{Mail, Matter};
@@ -63,8 +63,8 @@ impl Peer {
         let joins_at = self.env.net.now + Duration::from_millis(self.env.net.rng.u64(JOINS_AFTER_MS));
         self.visitor = Some(Box::new(Visitor { joins_at, nearby, waiting: Vec::new(), changes: Changes::since(memory) }));
         self.rendezvous_peers.door = Some(door);
-        let (route, tail) = memory::read(memory).map(|(memory, tail)| (memory.route, tail)).unwrap_or_default();
-        self.player.begin_visit(last_login, resumes, tail.has_met_a_fork);
+        let Tail { route, carryover, .. } = memory::tail_of(memory);
+        self.player.begin_visit(last_login, resumes, carryover);
         // A page keeps no expulsions, so any link may be the one that pardons it.
         if let Some((invite, name)) = invite.filter(|_| self.applicant.is_none()) {
             self.keep_in_reserve(invite, name);

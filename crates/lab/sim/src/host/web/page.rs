@@ -88,8 +88,11 @@ impl Web {
     }
 
     pub fn request(&mut self, now: Time, request: &protocol::Request) {
-        if let Some(Page { state: State::In { socket, .. }, .. }) = self.page {
-            self.tcp.send(now, socket, json(request));
+        if let Some(Page { state: State::In { socket, .. }, login, .. }) = &mut self.page {
+            if let protocol::Request::Act { id, .. } = request {
+                login.note_action(*id);
+            }
+            self.tcp.send(now, *socket, json(request));
         }
     }
 }
@@ -205,7 +208,7 @@ impl Host {
                 page.login.note(&kept);
                 page.memory = kept.memory;
             }
-            FromDoor::DoorRefuses { .. } => self.give_up_door(now, Duration::ZERO),
+            FromDoor::DoorRefuses { .. } | FromDoor::DoorCutOff => self.give_up_door(now, Duration::ZERO),
             FromDoor::DoorWelcome { .. } | FromDoor::DoorOthers { .. } | FromDoor::DoorCount { .. } | FromDoor::DoorPulse => {}
         }
     }
