@@ -4,6 +4,7 @@ import {
   API_VERSION,
   Client,
   type Reply,
+  refusals,
   type Request,
   type Scene,
   type Socket,
@@ -92,4 +93,40 @@ test("a change of the staff that is sent again has the nonce that it had at firs
   const [first, second] = sent.filter((request) => request.type === "moderate");
   expect(first).toHaveProperty("nonce", expect.any(Number));
   expect(second).toEqual(first);
+});
+
+test("a post whose repeat is refused may have been delivered", async () => {
+  const { client, say, greet, sent } = scripted();
+  greet();
+  const posted = client.post(ME, { forget: { friend: ME } });
+  greet();
+  const { tag } = sent.findLast((request) => request.type === "post")!;
+  say({ type: "error", tag, message: refusals.on_probation });
+  expect(await posted).toBe("unknown");
+});
+
+const actsIn = (sent: Request[]) => sent.filter((request) => request.type === "act");
+
+test("open actions are sent again in their first order, though one has been retried since", async () => {
+  const { client, say, greet, sent } = scripted();
+  greet();
+  for (const text of ["first", "second"]) void client.act({ say: { text } });
+  const ids = actsIn(sent).map(({ id }) => id);
+  say({ type: "outcome", id: ids[0]!, outcome: "unknown" });
+  await vi.advanceTimersByTimeAsync(1000);
+  sent.length = 0;
+  greet();
+  expect(actsIn(sent).map(({ id }) => id)).toEqual(ids);
+});
+
+test("an action whose id was taken does not land after a later one", async () => {
+  const { client, say, greet, sent } = scripted();
+  greet();
+  const [first] = ["first", "second"].map((text) => client.act({ say: { text } }));
+  say({ type: "outcome", id: actsIn(sent)[0]!.id, outcome: { refused: { why: "id_taken" } } });
+  await vi.advanceTimersByTimeAsync(0);
+  say({ type: "error", tag: sent.findLast((request) => request.type === "look")!.tag, message: "no" });
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(actsIn(sent)).toHaveLength(2);
+  expect(await first).toEqual({ refused: { why: "overtaken" } });
 });

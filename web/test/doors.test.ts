@@ -7,6 +7,10 @@ import { Key } from "../src/visit/key";
 const WORLD = "00".repeat(32);
 const [A, B, C] = ["http://a", "http://b", "http://c"];
 const states = new Map<string, "open" | "full" | "silent">();
+/** Of the last visit that a door has taken. */
+let current: { socket: Socket; visit: Record<string, unknown> };
+/** All that the page has passed on to its client, and said to its doors. */
+const [heard, said]: [string[], { type: string }[]] = [[], []];
 
 class Socket {
   onmessage: ((event: { data: string }) => void) | null = null;
@@ -19,8 +23,10 @@ class Socket {
   }
 
   send(text: string): void {
+    said.push(JSON.parse(text));
     if (JSON.parse(text).type !== "door_visit") return;
     if (states.get(this.url) === "full") return this.say({ type: "door_refuses", why: "full", message: "no room" });
+    current = { socket: this, visit: JSON.parse(text) };
     this.say({ type: "hello" });
     this.pulse = setInterval(() => this.say({ type: "door_pulse" }), 500);
   }
@@ -29,8 +35,9 @@ class Socket {
     clearInterval(this.pulse);
   }
 
-  private say(message: object): void {
-    setTimeout(() => states.get(this.url) !== "silent" && this.onmessage?.({ data: JSON.stringify(message) }), 20);
+  say(message: object | string): void {
+    const data = typeof message === "string" ? message : JSON.stringify(message);
+    setTimeout(() => states.get(this.url) !== "silent" && this.onmessage?.({ data }), 20);
   }
 }
 
@@ -43,7 +50,7 @@ async function visitor(urls: string[]): Promise<string[]> {
   // As a `Client` does.
   const connect = () => {
     const line = doors.open();
-    line.onmessage = () => entered.push(doors.at!.url);
+    line.onmessage = ({ data }) => (data.includes("hello") ? entered.push(doors.at!.url) : heard.push(data));
     line.onclose = () => setTimeout(connect, 250);
   };
   connect();
@@ -54,6 +61,7 @@ async function visitor(urls: string[]): Promise<string[]> {
 
 beforeEach(() => {
   states.clear();
+  heard.length = said.length = 0;
   vi.useFakeTimers();
   vi.stubGlobal("WebSocket", Socket);
   vi.stubGlobal("document", new EventTarget());
@@ -106,4 +114,57 @@ test("an unlocked phone is back at its door within two seconds", async () => {
   document.dispatchEvent(new Event("visibilitychange"));
   await vi.advanceTimersByTimeAsync(2000);
   expect(entered).toEqual([A, A]);
+});
+
+test.each([
+  [{ distrusted: [B] }, [A]],
+  [{ is_complete: true }, [A]],
+  [{}, [A, B]],
+])("it forgets a door that has lost its trust, but not one that its own has yet to meet (%j)", async (news, doors) => {
+  const entered = await visitor([A, B]);
+  current.socket.say({ type: "door_others", doors: [A], ...news });
+  await vi.advanceTimersByTimeAsync(100);
+  states.set(A, "silent");
+  await vi.advanceTimersByTimeAsync(20_000);
+  expect(entered).toEqual(doors);
+});
+
+test("it goes on with its login at the next door, and signs no later one there", async () => {
+  await visitor([A, B]);
+  const { socket, visit } = current;
+  socket.say({ type: "door_memory", memory: "AA==", login: 1 });
+  await vi.advanceTimersByTimeAsync(100);
+  states.set(A, "silent");
+  await vi.advanceTimersByTimeAsync(3000);
+  expect(current.visit).toMatchObject({ page: visit.page, memory: "AA==", resumes: { login: 1, reconnects: 1 } });
+
+  const login = (message: string) => [message, { sign: { purpose: "driftmoor lent login", message } }];
+  current.socket.say({ type: "door_asks", questions: [login("AQAAAA=="), login("AgAAAA==")] });
+  await vi.advanceTimersByTimeAsync(100);
+  expect(said.find(({ type }) => type === "door_answers")).toHaveProperty("answers", [
+    ["AQAAAA==", expect.any(String)],
+    ["AgAAAA==", null],
+  ]);
+});
+
+test("it leaves a door that is cut off as soon as another answers, and not before", async () => {
+  const entered = await visitor([A, B]);
+  states.set(B, "silent");
+  current.socket.say({ type: "door_cut_off" });
+  await vi.advanceTimersByTimeAsync(10_000);
+  expect(entered).toEqual([A]);
+  states.set(B, "open");
+  current.socket.say({ type: "door_cut_off" });
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(entered).toEqual([A, B]);
+});
+
+test("it stays at a door whose long message takes ten seconds to come", async () => {
+  const entered = await visitor([A, B]);
+  current.socket.close();
+  for (const part of [..."123456789"].map((it) => `+${it}`).concat(".0")) {
+    current.socket.say(part);
+    await vi.advanceTimersByTimeAsync(1000);
+  }
+  expect([entered, heard.filter(Boolean)]).toEqual([[A], ["1234567890"]]);
 });

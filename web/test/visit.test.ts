@@ -6,7 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { inFolder } from "@driftmoor/client/node";
 import { type Browser, chromium, type Page } from "playwright-core";
-import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { Key } from "../src/visit/key";
 import { answer } from "../src/visit/lender";
 import { button } from "./browser";
@@ -189,6 +189,58 @@ test("without WebCrypto a phone plays and reads a sealed letter, and its key mov
   await expect.poll(() => run("Di", "act", "say", "installed")).toBeTruthy();
   expect(chat()).toContain("Di: installed");
   await other.getByText("another tab or on another device").waitFor();
+});
+
+test("neither a second tab nor a link that is cut short loses what a phone has kept", async () => {
+  const [page, link] = [await phone(), linkTo("Plain")];
+  const other = await page.context().newPage();
+  for (const tab of [other, page]) await tab.goto(link);
+  await page.getByLabel("Your name").fill("Hal");
+  await button(page, "Play").tap();
+  await say(page, "first");
+  await expect.poll(chat).toContain("Hal: first");
+  const kept = () => page.evaluate(() => [localStorage["visit key"], JSON.parse(localStorage["visit ticket"]).invite]);
+  const before = await kept();
+
+  const elsewhere = await phone();
+  await elsewhere.goto(link);
+  await elsewhere.getByLabel("Your name").fill("Jo");
+  await button(elsewhere, "Play").tap();
+  await button(elsewhere, "Save your key").tap();
+  await button(other, "I already have a key").tap();
+  await other.getByLabel("Your key").fill(await elsewhere.getByLabel("Your key and link").inputValue());
+  await elsewhere.context().close();
+  await button(other, "Use this key").tap();
+  await other.getByText("would replace the only copy").waitFor();
+  await screenshot(other, "visit-second-tab");
+  await other.close();
+
+  await page.goto("about:blank");
+  await page.goto(link.slice(0, -20));
+  await say(page, "second");
+  await expect.poll(chat).toContain("Hal: second");
+  expect(await kept()).toEqual(before);
+  await button(page, "Save your key").tap();
+  await page.getByText("does not work").waitFor();
+  expect(await page.getByLabel("Your key and link").inputValue()).toContain(link);
+  await screenshot(page, "visit-short-link");
+  await page.context().close();
+});
+
+test("a phone is told by name whom a frozen island waits for", async () => {
+  const page = await phone();
+  await page.goto(linkTo("Plain"));
+  await page.getByLabel("Your name").fill("Ivy");
+  await button(page, "Play").tap();
+  await say(page, "all here");
+  await expect.poll(chat).toContain("Ivy: all here");
+  const door = await page.evaluate(() => JSON.parse(localStorage.getItem("visit ticket")!).doors[0]);
+  const away = [...peers].filter(([name]) => DOORS[name as keyof typeof DOORS] !== door);
+  for (const [, peer] of away) peer.kill("SIGSTOP");
+  onTestFinished(() => away.forEach(([, peer]) => peer.kill("SIGCONT")));
+  await page.getByText(/Play starts by itself when.*Ada/).waitFor();
+  await screenshot(page, "visit-frozen");
+  await page.context().close();
 });
 
 test("a phone whose door closes in the middle of play goes on at another", async () => {

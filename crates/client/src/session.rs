@@ -204,7 +204,8 @@ impl<D: Dialect> Session<D> {
             if let Reply::Error { message, .. } = &mut reply
                 && self.reposted.contains(&ticket)
             {
-                *message = format!("that may have been posted before the connection was lost. Its repeat failed: {message}");
+                *message =
+                    format!("that may have been posted before the connection was lost. Its repeat failed: {message}");
             }
             if let Some((_, asker)) = self.unanswered.remove(&ticket) {
                 let _ = asker.send(reply);

@@ -49,7 +49,7 @@ pub struct Visit {
 struct Remembered {
     /// The next to be tried comes first.
     doors: VecDeque<DoorUrl>,
-    /// The caller's own choice. Any other is forgotten once the door in use does not trust it.
+    /// The caller's own choice. Any other is forgotten if the door in use does not trust it.
     chosen: Vec<DoorUrl>,
     /// The last that fell silent in use.
     silent: Option<DoorUrl>,
@@ -160,11 +160,10 @@ impl Visit {
         }
     }
 
-    fn trust_only(&self, doors: &[String]) {
-        self.learn(doors);
+    fn keep_only(&self, is_trusted: impl Fn(&String) -> bool) {
         let Remembered { doors: known, chosen, .. } = &mut *self.remembered();
         let in_use = known.front().cloned();
-        known.retain(|it| Some(it) == in_use.as_ref() || chosen.contains(it) || doors.contains(&it.to_string()));
+        known.retain(|it| Some(it) == in_use.as_ref() || chosen.contains(it) || is_trusted(&it.to_string()));
     }
 
     fn demote(&self, door: &DoorUrl) {
@@ -307,7 +306,10 @@ impl Visit {
                 self.remembered().memory = kept.memory;
             }
             FromDoor::DoorCount { bytes } => return Ok(Some(ToDoor::DoorCount { bytes })),
-            FromDoor::DoorOthers { doors } => self.trust_only(&doors),
+            FromDoor::DoorOthers { doors, distrusted, is_complete } => {
+                self.learn(&doors);
+                self.keep_only(|url| if is_complete { doors.contains(url) } else { !distrusted.contains(url) });
+            }
             FromDoor::DoorRefuses { why: DoorRefusal::Full | DoorRefusal::Closed, message } => {
                 return Err(Error::Lost(message));
             }

@@ -43,7 +43,8 @@ impl Links {
 
     /// When anybody was last heard whom this door can reach only by UDP.
     pub fn last_heard_beyond(&self, door: PeerId) -> Option<Time> {
-        let is_beyond = |link: &&Link| link.id() != door && !link.id().is_visitor() && !wire::is_carried(link.contact.addr);
+        let is_beyond =
+            |link: &&Link| link.id() != door && !link.id().is_visitor() && !wire::is_carried(link.contact.addr);
         self.table.iter().map(|(_, link)| link).filter(is_beyond).filter_map(|link| link.heard_at).max()
     }
 

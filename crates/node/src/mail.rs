@@ -41,6 +41,7 @@ pub enum Mail {
 pub struct Doorstep {
     pub contact: wire::Contact,
     pub doors: Vec<wire::Door>,
+    pub expelled: Vec<wire::DoorUrl>,
     /// Why it takes no visitors.
     pub closed: Option<&'static str>,
 }
@@ -48,8 +49,15 @@ pub struct Doorstep {
 impl Doorstep {
     /// Those that this peer trusts, and those that are run by somebody above the visitor.
     pub fn doors_for(&self, visitor: Option<&wire::Lineage>) -> Vec<String> {
-        let is_trusted = |door: &&wire::Door| door.is_trusted || visitor.is_some_and(|it| it.passes_through(door.peer.id));
+        let is_trusted =
+            |door: &&wire::Door| door.is_trusted || visitor.is_some_and(|it| it.passes_through(door.peer.id));
         self.doors.iter().filter(is_trusted).map(|door| door.url.to_string()).collect()
+    }
+
+    /// All that it knows of, but these.
+    pub fn doors_other_than(&self, trusted: &[String]) -> Vec<String> {
+        let all = self.doors.iter().map(|door| &door.url).chain(&self.expelled);
+        all.map(ToString::to_string).filter(|url| !trusted.contains(url)).collect()
     }
 }
 

@@ -59,7 +59,8 @@ impl Known {
 
 /// As if each had been heard at the start of the next run.
 pub(crate) fn record_of(doors: Vec<(Door, std::time::Duration)>) -> wire::Bytes {
-    let known = |(door, round_trip)| Known { door, told_by: None, heard: u32::MAX, round_trip_ms: Some(in_ms(round_trip)) };
+    let known =
+        |(door, round_trip)| Known { door, told_by: None, heard: u32::MAX, round_trip_ms: Some(in_ms(round_trip)) };
     encode(&Vec::from_iter(doors.into_iter().take(MAX_KNOWN).map(known)))
 }
 
@@ -100,6 +101,11 @@ impl Doors {
         let own = self.own.clone().map(|url| Door { peer: net.me.into(), url, is_trusted: true });
         let others = self.known.iter().filter(|it| !net.lineages.is_expelled(it.door.peer.id) && it.is_in_reach(net));
         own.into_iter().chain(others.map(|it| Door { is_trusted: it.is_trusted(net), ..it.door.clone() }))
+    }
+
+    pub fn expelled(&self, net: &Net) -> Vec<DoorUrl> {
+        let doors = self.known.iter().map(|it| &it.door);
+        doors.filter(|it| net.lineages.is_expelled(it.peer.id)).map(|it| it.url.clone()).collect()
     }
 
     pub fn for_an_invite(&self, net: &Net) -> Vec<Door> {
@@ -151,9 +157,11 @@ impl Doors {
                 || net.lineages.bans.staff().is_some_and(|staff| staff.includes(key))
         };
         let inviter = net.lineage(door).and_then(Lineage::inviter).map(Lineage::peer);
-        let is_guest = || net.overlay.len() < SMALL_WORLD
+        let is_guest = || {
+            net.overlay.len() < SMALL_WORLD
                 && net.lineages.screening_of(door) == Screening::None
-                && inviter.is_some_and(is_above);
+                && inviter.is_some_and(is_above)
+        };
         !net.lineages.is_expelled(door) && (is_above(door) || is_guest())
     }
 

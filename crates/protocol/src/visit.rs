@@ -34,9 +34,15 @@ pub enum FromDoor {
     DoorAsks {
         questions: Vec<(Hash, Question)>,
     },
-    /// All that it would now trust with this visitor. The page forgets any other.
     DoorOthers {
+        /// All that it would now trust with this visitor.
         doors: Vec<String>,
+        /// The page forgets these.
+        #[serde(default)]
+        distrusted: Vec<String>,
+        /// It has had the time to meet any door that the page knew, so the page forgets all that it does not name.
+        #[serde(default)]
+        is_complete: bool,
     },
     /// It comes ahead of any reply that rests on it.
     DoorMemory(Kept),

@@ -12,7 +12,6 @@ import { awaited, useStatus } from "./status";
 import { SuccessorNotice } from "./successors";
 
 const IS_VISITING = document.body.classList.contains("visiting");
-const UNHEARD = "Too few of its hosts answer your door. This page carries on by itself when they do.";
 const NO_PEER = IS_VISITING
   ? "Your door is not answering. This page carries on by itself, through another door if there is one."
   : "Your own peer is not answering. This page carries on by itself once the peer is running again.";
@@ -62,11 +61,7 @@ function notice(
     return { tone: "warning", title: "Stopped", words: `${sentence(client.trouble)} Reload the page.` };
   if (!client.connected) return { tone: "warning", title: "Stale", words: NO_PEER };
   if (friends && (scene.stale || waiting))
-    return {
-      tone: "warning",
-      title: "Stale",
-      words: `This is the island as it was last seen. ${IS_VISITING ? UNHEARD : friends}`,
-    };
+    return { tone: "warning", title: "Stale", words: `This is the island as it was last seen. ${friends}` };
   if (waiting && (typeof waiting === "string" || "not_admitted" in waiting))
     return { tone: "warning", title: "Not in play", words: waitingFor(waiting) };
   if (waiting)

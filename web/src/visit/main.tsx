@@ -77,7 +77,8 @@ async function visit(): Promise<void> {
   const [key, loadedIn] = [keptKey()!, read("ticket")?.world];
   const keep = () => {
     // A screenshot would show the invite. Where it is not stored, a reload needs it.
-    if (keepTicket(key, ticket, loadedIn) && !isLost() && location.hash) history.replaceState(null, "", location.pathname);
+    if (keepTicket(key, ticket, loadedIn) && !isLost() && location.hash)
+      history.replaceState(null, "", location.pathname);
   };
   keep();
   // Both are missing on plain HTTP.

@@ -38,7 +38,11 @@ pub fn run(input: &[u8]) {
     };
     let Ok(mut peer) = Peer::boot(Time(0), boot) else { return };
     let last_login = input.last().map_or(0, |&byte| u32::from_le_bytes([byte; 4]));
-    let resumes = (input.len() % 2 == 1).then_some(Resumption { login: last_login, reconnects: last_login, last_action: Default::default() });
+    let resumes = (input.len() % 2 == 1).then_some(Resumption {
+        login: last_login,
+        reconnects: last_login,
+        last_action: Default::default(),
+    });
     peer.enter_by(contact(1), contact(1), Visit { last_login, resumes, memory, invite: None });
     peer.handle(Time(0), Input::ClientCame(PAGE));
     let mut effects = Vec::new();

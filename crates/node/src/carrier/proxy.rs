@@ -25,7 +25,9 @@ pub async fn connect(url: &DoorUrl) -> Result<Box<dyn Stream>> {
     through(&proxy, door).await.inspect_err(|error| {
         // The peer calls again every second or two.
         static WARNING: Once = Once::new();
-        WARNING.call_once(|| tracing::warn!("cannot reach the door at {url} through the proxy {}: {error:#}", proxy.uri()));
+        WARNING.call_once(|| {
+            tracing::warn!("cannot reach the door at {url} through the proxy {}: {error:#}", proxy.uri())
+        });
     })
 }
 

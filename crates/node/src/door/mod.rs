@@ -89,7 +89,7 @@ impl Settings {
         tracing::info!("this peer is a door, at {}, for up to {} visitors", self.url, self.visitors);
         let open = Open(Some(Builder::new_multi_thread().thread_name("door").enable_all().build()?));
         let _entered = open.0.as_ref().map(Runtime::enter);
-        let (news, step) = watch::channel(Doorstep { contact, doors: Vec::new(), closed: None });
+        let (news, step) = watch::channel(Doorstep { contact, doors: Vec::new(), expelled: Vec::new(), closed: None });
         tokio::spawn(follow_the_peer(mail.clone(), news));
         let door = Arc::new(Door {
             app,
@@ -129,7 +129,8 @@ async fn follow_the_peer(mail: mpsc::Sender<Mail>, news: watch::Sender<Doorstep>
         let step = step.await.ok()?;
         // The order of the doors wavers with their round trips, which is not worth telling every visitor.
         news.send_if_modified(|known| {
-            let is_news = step.doors.len() != known.doors.len() || step.doors.iter().any(|it| !known.doors.contains(it));
+            let is_news =
+                step.doors.len() != known.doors.len() || step.doors.iter().any(|it| !known.doors.contains(it));
             *known = step;
             is_news || known.closed.is_some()
         });

@@ -26,6 +26,8 @@ const PULSE: Duration = Duration::from_millis(500);
 const GIVEN_UP: Duration = Duration::from_secs(4);
 /// Between warnings that this door is cut off. At each, the page calls the other doors.
 const WARN_AGAIN: Duration = Duration::from_secs(3);
+/// A page may know of a door that opened a moment ago. This one has met it by then.
+const KNOWS_ALL_AFTER: Duration = Duration::from_secs(10);
 /// Datagrams in one turn, so that a flood at one port holds up no other visitor.
 const MAX_TURN: usize = 64;
 
@@ -52,8 +54,8 @@ pub struct Visitor {
     is_ipv6: bool,
     outbox: Outbox,
     line: Line,
-    /// The doors that the page was last told of.
-    doors: Option<Vec<String>>,
+    /// What the page was last told of the other doors.
+    doors: Option<FromDoor>,
     step: watch::Receiver<Doorstep>,
     spoke_at: Time,
     warned_at: Time,
@@ -221,7 +223,7 @@ impl Visitor {
         let questions = Vec::from_iter(self.peer.take_questions().into_iter().map(|it| (it.id(), it)));
         let asks = (!questions.is_empty()).then_some(FromDoor::DoorAsks { questions });
         let memory = self.peer.take_memory().map(FromDoor::DoorMemory);
-        for message in [memory, asks, self.news_of_doors(), self.warning(now)].iter().flatten() {
+        for message in [memory, asks, self.news_of_doors(now), self.warning(now)].iter().flatten() {
             self.line.push(Kind::Other, json(message));
         }
         for reply in replies {
@@ -246,12 +248,16 @@ impl Visitor {
     }
 
     /// Whom the visitor can trust depends on its lineage, and on today's order.
-    fn news_of_doors(&mut self) -> Option<FromDoor> {
+    fn news_of_doors(&mut self, now: Time) -> Option<FromDoor> {
         let lineage = self.peer.lineage()?;
-        if self.doors.is_some() && !self.step.has_changed().unwrap_or(false) {
+        let is_complete = now - Time(0) >= KNOWS_ALL_AFTER;
+        let is_told = matches!(self.doors, Some(FromDoor::DoorOthers { is_complete: was, .. }) if was == is_complete);
+        if is_told && !self.step.has_changed().unwrap_or(false) {
             return None;
         }
-        let doors = self.step.borrow_and_update().doors_for(Some(lineage));
-        (self.doors.replace(doors.clone()).as_ref() != Some(&doors)).then_some(FromDoor::DoorOthers { doors })
+        let step = self.step.borrow_and_update();
+        let doors = step.doors_for(Some(lineage));
+        let news = FromDoor::DoorOthers { distrusted: step.doors_other_than(&doors), doors, is_complete };
+        (self.doors.replace(news.clone()).as_ref() != Some(&news)).then_some(news)
     }
 }

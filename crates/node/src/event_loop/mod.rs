@@ -157,7 +157,8 @@ impl EventLoop {
             Mail::Doorstep(asker) => {
                 let (contact, doors, closed) =
                     (self.peer.contact(), self.peer.doors(), self.peer.why_closed_to_visitors());
-                return asker.send(Doorstep { contact, doors, closed }).unwrap_or(());
+                let expelled = self.peer.expelled_doors();
+                return asker.send(Doorstep { contact, doors, expelled, closed }).unwrap_or(());
             }
             Mail::Outlook(asker) => return asker.send(self.peer.outlook()).unwrap_or(()),
             Mail::Admission(asker) => return asker.send(self.peer.admission()).unwrap_or(()),

@@ -167,6 +167,7 @@ async fn a_visit_that_another_has_replaced_stays_so_at_its_next_door() {
     let new = visitor(&invite, 1).await.1.unwrap();
     save(&new, Action::Say { text: "new".into() }).await;
     let door = door_of(&world, &visit);
+    assert_eq!(visit.doors().len(), 2, "it has forgotten a door that its own had yet to meet");
     world.kill(&[door]).await;
     let is_told = async |client: &Client| {
         let waiting = client.status().await.ok()?.waiting;

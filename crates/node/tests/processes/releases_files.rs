@@ -151,6 +151,21 @@ async fn so_do_those_of_disk_format_19() {
     folders_play_on_and_invite_admits(UNDER_20).await;
 }
 
+#[test]
+fn the_memory_that_its_page_kept_has_the_visitors_lineage_whereabouts_and_mute() {
+    let storage: serde_json::Value = serde_json::from_str(&Stored("release-f4146539").text("visitor.json")).unwrap();
+    let ticket: serde_json::Value = serde_json::from_str(storage["visit ticket"].as_str().unwrap()).unwrap();
+    let invite: wire::Invite = ticket["invite"].as_str().unwrap().parse().unwrap();
+    let memory: wire::Data = serde_json::from_value(ticket["memory"].clone()).unwrap();
+
+    let records = Vec::from_iter(peer::visitors_records(&memory.0).into_iter().map(|(_, value)| value));
+    assert_eq!(records.len(), 3);
+    let chain = records.iter().find_map(|it| wire::decode::<wire::Chain>(it).ok()).unwrap();
+    assert!(chain.links.len() == 1 && chain.verify(&invite.world).is_some());
+    assert!(records.contains(&wire::encode(&vec![chain.founder])), "the founder is muted");
+    assert!(records.iter().any(|it| it.starts_with(&wire::encode(&CellId(100_128)))), "the avatar's cell is known");
+}
+
 #[tokio::test]
 async fn its_folder_of_backups_is_sound_and_founds_a_world() {
     let mut world = World::empty();

@@ -44,6 +44,10 @@ impl Peer {
         self.doors.all(&self.env.net).collect()
     }
 
+    pub fn expelled_doors(&self) -> Vec<DoorUrl> {
+        self.doors.expelled(&self.env.net)
+    }
+
     pub fn contact(&self) -> Contact {
         self.env.net.me
     }

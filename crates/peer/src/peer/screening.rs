@@ -42,7 +42,8 @@ impl Peer {
         let door = self.visitor.as_ref().map(|it| it.nearby);
         if (screening == Screening::Approval || door.is_some()) && now >= request.poll_at {
             request.poll_at = now + POLL_EVERY;
-            let anybody = door.or_else(|| net.any_warm_acquaintance()).or_else(|| net.rng.choice(net.overlay.contacts()));
+            let anybody =
+                door.or_else(|| net.any_warm_acquaintance()).or_else(|| net.rng.choice(net.overlay.contacts()));
             anybody.inspect(|it| net.send(it, Message::Bans(BanTalk::IsApproved(me.peer))));
         }
     }

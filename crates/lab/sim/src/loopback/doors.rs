@@ -85,7 +85,11 @@ impl Loopback {
         }
         if let Some((door, page)) = door.zip(machine.page.as_mut()) {
             let (resumes, invite) = (page.login.resume(), machine.folder.invite.as_ref().map(|it| (it, "")));
-            process.enter_by(door, door, peer::Visit { last_login: page.last_login, resumes, memory: &page.memory, invite });
+            process.enter_by(
+                door,
+                door,
+                peer::Visit { last_login: page.last_login, resumes, memory: &page.memory, invite },
+            );
         }
     }
 

@@ -152,7 +152,10 @@ fn an_action_that_was_meant_for_the_last_island_is_not_done_to_the_next_after_a_
         reconnect(&mut world, di, DOORS[1]);
         world.request(di, request(50, Action::Sail { cell }, true));
         world.run_for(secs(is_repeated_late.into()));
-        assert_eq!(outcome_of(&mut world, di, request(51, paint, true)), Outcome::Refused { why: Refusal::LeftTheCell });
+        assert_eq!(
+            outcome_of(&mut world, di, request(51, paint, true)),
+            Outcome::Refused { why: Refusal::LeftTheCell }
+        );
         assert_eq!(world.look(di).unwrap().cell, cell);
     }
 }
@@ -226,7 +229,10 @@ fn visitors_hear_of_their_approval_within_seconds_and_have_it_at_once_at_their_n
         world.visit(page, Page { door: DOORS[0], ..Page::default() });
         world.look(page).unwrap();
     }
-    assert_eq!(outcome_of(&mut world, visitors[0], act(1, "early", false)), Outcome::Refused { why: Refusal::OnProbation });
+    assert_eq!(
+        outcome_of(&mut world, visitors[0], act(1, "early", false)),
+        Outcome::Refused { why: Refusal::OnProbation }
+    );
     let players = visitors.map(|it| world.id(it)).into();
     moderate(&mut world, Moderation::Approve { players });
     world.run_for(secs(8));

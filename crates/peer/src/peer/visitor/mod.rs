@@ -61,7 +61,8 @@ impl Peer {
     /// one does.
     pub fn enter_by(&mut self, door: Contact, nearby: Contact, Visit { last_login, resumes, memory, invite }: Visit) {
         let joins_at = self.env.net.now + Duration::from_millis(self.env.net.rng.u64(JOINS_AFTER_MS));
-        self.visitor = Some(Box::new(Visitor { joins_at, nearby, waiting: Vec::new(), changes: Changes::since(memory) }));
+        self.visitor =
+            Some(Box::new(Visitor { joins_at, nearby, waiting: Vec::new(), changes: Changes::since(memory) }));
         self.rendezvous_peers.door = Some(door);
         let Tail { route, carryover, .. } = memory::tail_of(memory);
         self.player.begin_visit(last_login, resumes, carryover);

@@ -153,7 +153,9 @@ impl Host {
     }
 
     fn admit(&mut self, context: &mut Context, socket: Socket, key: Identity, visit: ToDoor) -> Option<()> {
-        let ToDoor::DoorVisit { player, loan, invite, name, last_login, memory, resumes, .. } = visit else { return None };
+        let ToDoor::DoorVisit { player, loan, invite, name, last_login, memory, resumes, .. } = visit else {
+            return None;
+        };
         let (now, me, entropy, game) = (context.now, self.no(), self.rng.u64(..).into(), self.game);
         let (keeper, conditions) = (self.peer()?.contact(), *self.line.link.conditions());
         let (door, tcp) = self.door()?;

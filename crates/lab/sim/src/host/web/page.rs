@@ -209,7 +209,10 @@ impl Host {
                 page.memory = kept.memory;
             }
             FromDoor::DoorRefuses { .. } | FromDoor::DoorCutOff => self.give_up_door(now, Duration::ZERO),
-            FromDoor::DoorWelcome { .. } | FromDoor::DoorOthers { .. } | FromDoor::DoorCount { .. } | FromDoor::DoorPulse => {}
+            FromDoor::DoorWelcome { .. }
+            | FromDoor::DoorOthers { .. }
+            | FromDoor::DoorCount { .. }
+            | FromDoor::DoorPulse => {}
         }
     }
 }
