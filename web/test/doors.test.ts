@@ -162,7 +162,7 @@ test("it leaves a door that is cut off as soon as another answers, and not befor
 test("it stays at a door whose long message takes ten seconds to come", async () => {
   const entered = await visitor([A, B]);
   current.socket.close();
-  for (const part of [..."123456789"].map((it) => `+${it}`).concat(".0")) {
+  for (const part of "+1 +2 +3 +4 +5 +6 +7 +8 +9 .0".split(" ")) {
     current.socket.say(part);
     await vi.advanceTimersByTimeAsync(1000);
   }

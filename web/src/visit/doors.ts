@@ -245,7 +245,7 @@ class Line implements Socket {
   }
 
   send(text: Parameters<Socket["send"]>[0]): void {
-    const request: { type: string; id: number } = JSON.parse(String(text));
+    const request: { type: string; id: number } = JSON.parse(text as string);
     if (request.type === "act") this.doors.lastAction = Math.max(this.doors.lastAction, request.id);
     this.at?.socket.send(text);
   }
