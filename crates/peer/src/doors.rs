@@ -64,6 +64,15 @@ pub(crate) fn record_of(doors: Vec<(Door, std::time::Duration)>) -> wire::Bytes 
     encode(&Vec::from_iter(doors.into_iter().take(MAX_KNOWN).map(known)))
 }
 
+/// For a new folder. The doors may serve another world, so each is only hearsay until it has spoken in this one.
+pub(crate) fn inherited(record: &[u8]) -> Option<wire::Bytes> {
+    let mut doors: Vec<Known> = decode(record).ok()?;
+    for known in &mut doors {
+        (known.door.is_trusted, known.heard) = (false, 0);
+    }
+    Some(encode(&doors))
+}
+
 fn in_ms(span: std::time::Duration) -> u16 {
     span.as_millis().try_into().unwrap_or(u16::MAX)
 }

@@ -175,10 +175,11 @@ impl Inheritance {
 
     /// This key's records in a new folder, of this world or of one with the same members.
     fn own_records(&self, contacts: &[Contact]) -> Records {
-        let unchanged = [Record::Friends, Record::HostNames, Record::Providers, Record::Doors]
+        let unchanged = [Record::Friends, Record::HostNames, Record::Providers]
             .map(|it| (it, self.each(it).next().cloned()));
         let made = [
             (Record::Contacts, Some(encode(&self.contacts(contacts)))),
+            (Record::Doors, self.each(Record::Doors).next().and_then(|it| crate::doors::inherited(it))),
             (Record::Lineage, self.lineage().map(|own| encode(&own.chain()))),
         ];
         let records = unchanged.into_iter().chain(made).filter_map(|(record, value)| Some((record.key(), value?)));

@@ -488,6 +488,23 @@ fn a_friend_who_has_heard_of_a_successor_soon_takes_its_founder_for_gone_though_
     }
 }
 
+/// Bug 1449.
+#[test]
+fn a_successor_offers_visitors_no_door_that_has_stayed_in_the_old_world() {
+    let mut world = world(4);
+    let trusted = |world: &Loopback| world.peer(DOORS[0]).doors().iter().filter(|it| it.is_trusted).count();
+    assert_eq!(trusted(&world), 2);
+    let everybody = world.everybody();
+    world.kill(&everybody);
+    world.refound(DOORS[0], &everybody).unwrap();
+    world.start(&[DOORS[1]]);
+    world.run_for(secs(20));
+    assert_eq!(trusted(&world), 1);
+    world.follow(DOORS[1]).unwrap();
+    world.run_for(secs(20));
+    assert_eq!(trusted(&world), 2);
+}
+
 /// Bug 1050.
 #[test]
 fn a_friend_without_udp_follows_a_door_to_its_successor_and_plays_there() {
