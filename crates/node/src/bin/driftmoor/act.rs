@@ -470,7 +470,11 @@ impl Verb {
             Self::Letter { .. } => return Err(Unsent::Breach(Breach::NeedsPosting)),
             Self::Buy { stall, thing, price } => {
                 let stall = BuildingId(stall);
-                Action::Buy { stall, item: find(thing, &|scene| inside(scene, stall), Breach::Gone).await?, price }
+                Action::Buy {
+                    stall,
+                    item: find(thing, &|scene| goods_first(&scene.view, stall), Breach::Gone).await?,
+                    price,
+                }
             }
         })
     }
@@ -490,6 +494,13 @@ fn take(items: &mut Vec<Item>, thing: Thing) -> Option<ItemId> {
 
 fn inside(scene: &Scene, chest: BuildingId) -> Vec<Item> {
     scene.view.chest(chest).map(|chest| chest.items.clone()).unwrap_or_default()
+}
+
+/// A stall's takings are not for sale, so they are picked only if it has no goods of their kind.
+fn goods_first(view: &rules::View, stall: BuildingId) -> Vec<Item> {
+    let mut items = view.chest(stall).map(|it| it.items.clone()).unwrap_or_default();
+    items.sort_by_key(|item| view.takings.contains(&item.id));
+    items
 }
 
 fn present(scene: &Scene) -> impl Iterator<Item = (PlayerId, &str)> {
@@ -526,6 +537,17 @@ mod tests {
         let fits = |word| player_called([(wire::PeerId([0xed; 32]), "Bo")].into_iter(), word).is_ok();
         assert_eq!(["", "e", "ed", "ededede"].map(fits), [false; 4]);
         assert_eq!(["Bo", "edededed"].map(fits), [true; 2]);
+    }
+
+    #[test]
+    fn buying_by_kind_passes_over_a_stalls_takings() {
+        let mut view = rules::Cell::new(&wire::World::new([0; 32], 1, 9), CellId(0)).view();
+        let (id, kind) = (BuildingId(77), Kind::all().next().unwrap());
+        let design = view.catalog.designs().find(|&it| view.catalog.design(it).sells).unwrap();
+        let [paid, stocked] = [1, 2].map(|serial| Item { id: ItemId { cell: CellId(0), serial }, kind });
+        view.buildings.push(rules::Building { id, design, at: rules::Spot { x: 9, y: 9 }, items: vec![paid, stocked] });
+        view.takings.push(paid.id);
+        assert_eq!(take(&mut goods_first(&view, id), Thing::Any(kind)), Some(stocked.id));
     }
 
     #[test]

@@ -173,7 +173,9 @@ fn describe(scene: &Scene, player: PlayerId, awaited: Option<String>) -> String 
     sheet.section("Growing", works);
     let chests = view.chests().map(|chest| {
         let price = view.price(chest.id).map(|kind| format!(" (for sale, at one {kind} each)"));
-        format!("{}: {}{}", chest.id.0, kinds(&chest.items), price.unwrap_or_default())
+        let (takings, goods): (Vec<_>, Vec<_>) = chest.items.iter().partition(|it| view.takings.contains(&it.id));
+        let takings = if takings.is_empty() { String::new() } else { format!("; takings: {}", kinds(&takings)) };
+        format!("{}: {}{}{takings}", chest.id.0, kinds(&goods), price.unwrap_or_default())
     });
     sheet.section("Chests", chests);
     sheet.section("Ground", tally(view.ground.iter().map(|litter| litter.item.kind)));
