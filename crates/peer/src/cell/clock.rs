@@ -111,7 +111,21 @@ impl NewClocks {
 impl Clocks {
     /// What they would read at another date.
     pub fn at(self, date: Duration) -> impl Iterator<Item = (CellId, Tick)> {
-        let away = (date.saturating_sub(self.date).min(LONGEST_ABSENCE).as_millis() / TICK.as_millis()) as u64;
-        self.ticks.into_iter().map(move |(cell, tick)| (cell, Tick(tick.0.saturating_add(away))))
+        self.ticks.into_iter().map(move |(cell, tick)| (cell, Reading { date: self.date, tick }.at(date)))
+    }
+}
+
+/// What one cell's clock read at some date.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    pub date: Duration,
+    pub tick: Tick,
+}
+
+impl Reading {
+    /// What it would read at another date.
+    pub fn at(self, date: Duration) -> Tick {
+        let away = date.saturating_sub(self.date).min(LONGEST_ABSENCE).as_millis() / TICK.as_millis();
+        Tick(self.tick.0.saturating_add(away as u64))
     }
 }

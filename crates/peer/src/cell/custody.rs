@@ -29,8 +29,8 @@ const MAX_THAWS: usize = 1024;
 const MAX_PROMISES: usize = 2 * Configuration::MAX;
 /// Of one ward's promises, ever. A voter whose promise was ceded may come at any time, and must be told where it went.
 const MAX_MOVES: usize = 4 * MAX_PROMISES;
-/// In bytes.
-const MAX_MANDATE: usize = 4 << 10;
+/// In bytes, as rules 17 had it.
+const MAX_CLOCK: usize = 4 << 10;
 
 /// A promise counts only in the round in which it was asked for, and every release begins another. So one that arrives
 /// late cannot count after its voter has been told that it is free.
@@ -127,8 +127,8 @@ pub(crate) struct Manifest {
     /// How often each member was known to have renounced a promise, if at all.
     pub renounced: Vec<(MemberId, u32)>,
     pub contents: Contents,
-    /// Empty, but in what was stored under rules 17. Nothing reads it.
-    pub mandate: Bytes,
+    /// The replica's [`Reading`](super::Reading). Earlier releases left it empty, or kept something else here.
+    pub clock: Bytes,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,7 +155,7 @@ pub(crate) struct Successor {
     /// Until the founders have woken.
     pub founding: Option<Founding>,
     /// That of the best log, for as long.
-    pub mandate: Bytes,
+    pub clock: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,7 +263,7 @@ impl Manifest {
     fn is_sound(&self) -> bool {
         let peers = BTreeSet::from_iter(self.voters.iter().map(|&(_, peer)| peer));
         let is_small =
-            self.voters.len().max(self.renounced.len()) <= Configuration::MAX && self.mandate.len() <= MAX_MANDATE;
+            self.voters.len().max(self.renounced.len()) <= Configuration::MAX && self.clock.len() <= MAX_CLOCK;
         is_small && peers.len() == self.voters.len()
     }
 
@@ -510,13 +510,13 @@ impl Custody {
             (ThawCommand::CallOff(round), Some(thaw)) if round == thaw.round => _ = self.thaws.remove(&ward),
             (ThawCommand::Decide { snapshot, founders }, Some(thaw)) => {
                 let Some(best) = thaw.winner(planted).filter(|best| best.contents.snapshot == snapshot) else { return };
-                let (config, contents, mandate) = (best.rank.successor(), best.contents.clone(), best.mandate.clone());
+                let (config, contents, clock) = (best.rank.successor(), best.contents.clone(), best.clock.clone());
                 let founding = Some(Founding { config, contents, after: thaw.epoch, founders });
-                self.successors.insert(ward, Successor { config, founding, mandate });
+                self.successors.insert(ward, Successor { config, founding, clock });
                 self.thaws.remove(&ward);
             }
             (ThawCommand::Settle(config), _) if config == superseded => {
-                self.successors.entry(ward).and_modify(|it| (it.founding, it.mandate) = Default::default());
+                self.successors.entry(ward).and_modify(|it| (it.founding, it.clock) = Default::default());
             }
             _ => {}
         }

@@ -34,7 +34,7 @@ impl Peer {
         env.chunks.store(&mut env.net, encoded.name(), encoded);
 
         let voters = voters.iter().map(|(seat, voter)| (*seat, voter.id)).collect();
-        let manifest = Manifest { rank: log.rank(), voters, renounced: Vec::new(), contents, mandate: Bytes::new() };
+        let manifest = Manifest { rank: log.rank(), voters, renounced: Vec::new(), contents, clock: Bytes::new() };
         let custodian = tree::custodians(&env.net.world, ward)[0];
         env.alterations.families.push(Box::new(ForgedThaw { ward, custodian, member, manifest, hint: None }));
     }

@@ -53,8 +53,8 @@ pub(crate) enum DepositTalk {
     /// Copy this, and keep it for a few minutes. With `seat`, also keep a seat on disk in the ward's successor. A log that
     /// `is_claimed` is held beside the best, not in its place.
     Hold { contents: Contents, sources: Vec<Contact>, seat: bool, is_claimed: bool },
-    /// The custodian has committed this successor, as a majority of its voters have signed.
-    Wake { founding: Founding, sources: Vec<Contact>, certificate: group::ExportCertificate },
+    /// The custodian has committed this successor, as a majority of its voters have signed. The ward's clock has reached `tick`.
+    Wake { founding: Founding, sources: Vec<Contact>, certificate: group::ExportCertificate, tick: wire::Tick },
     /// A thaw has been won. Do you still vote in the ward?
     WhoVotes,
 }

@@ -472,7 +472,12 @@ impl Peer {
                 Message::Deposit {
                     ward,
                     custodian: cell,
-                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me], certificate }),
+                    talk: Box::new(DepositTalk::Wake {
+                        founding,
+                        sources: vec![me],
+                        certificate,
+                        tick: Default::default(),
+                    }),
                 }
             }
             Lie::Succeeded(ward) => {

@@ -56,7 +56,7 @@ impl Peer {
         let missed = self.stall_of_destination().filter(|(cell, _)| Some(*cell) != own_cell);
         let mut all = Vec::<Waiting>::new();
         for (cell, Stall { cause, needed, absent, .. }) in own.into_iter().chain(missed).chain(hosted) {
-            let (cause, needed, absent, thaw) = match self.host.progress(net.now, cell) {
+            let (cause, needed, absent, thaw) = match self.host.progress(net, cell) {
                 Some((custodian, Progress { promised, awaited, needed })) => {
                     let cause = if *needed > 0 { Cause::Voters } else { Cause::Promised };
                     (cause, *needed, awaited.clone(), Some(Thaw { custodian, promised: promised.len() as u32 }))

@@ -5,9 +5,11 @@ use stage::PeerNo;
 use stage::scenario::DiskFate;
 use wire::{Tick, Time};
 
+use crate::custodians;
 use crate::rolled_back_disks::{sail, unborn};
 use crate::small_worlds::{founded, world_of};
 use crate::telling::{Telling, secs};
+use crate::thaws::power_cut;
 
 const ANN: PeerNo = PeerNo(0);
 const BO: PeerNo = PeerNo(1);
@@ -48,4 +50,33 @@ fn a_seat_that_is_taken_back_gets_the_clock_with_the_log() {
     sim.leave(ANN);
     sail(&mut sim, BO, quiet);
     assert_has_kept_time(&mut sim, BO, visit);
+}
+
+#[test]
+fn a_thawed_island_counts_its_sleep_and_its_time_frozen() {
+    for (asleep, between_visits) in [(300, 0), (40, 200)] {
+        let (mut sim, cell) = custodians::world();
+        let voters = sim.voters(cell);
+        let player = sim.peers().find(|it| !voters.contains(it) && sim.cell_of(*it) != Some(cell)).unwrap();
+        let home = sim.cell_of(player).unwrap();
+        for resident in Vec::from_iter(sim.peers().filter(|it| sim.cell_of(*it) == Some(cell))) {
+            sim.travel(resident, home);
+        }
+        sim.travel(player, cell);
+        let last_visit = (sim.look(player).tick, sim.now());
+        sim.travel(player, home);
+        sim.run_for(secs(asleep));
+
+        let voters = sim.voters(cell);
+        power_cut(&mut sim, &voters);
+        for three in voters[..6].chunks(3) {
+            sim.run_for(secs(between_visits));
+            custodians::restart(&mut sim, three);
+            sim.run_for(secs(60));
+            power_cut(&mut sim, three);
+        }
+        assert!(sim.has_taken(peer::Rare::Thawed, last_visit.1), "the scene is not set");
+        sim.travel(player, cell);
+        assert_has_kept_time(&mut sim, player, last_visit);
+    }
 }

@@ -14,7 +14,7 @@ fn after(voters: &[(MemberId, PeerId)], promisers: &[(MemberId, PeerId)]) -> Cus
         voters: voters.into(),
         renounced: Vec::new(),
         contents: Contents::default(),
-        mandate: Bytes::new(),
+        clock: Bytes::new(),
     };
     for &(member, voter) in promisers {
         let promise = Box::new(Promise { round: Round(0), member, epoch: Epoch(1), manifest: manifest.clone() });

@@ -3,11 +3,11 @@
 //! A founder takes no single voter's word for that. Each try gathers a certificate afresh, since it may not know the last signers.
 
 use group::{Attestation, ExportCertificate, Subject};
-use wire::{CellId, Contact, Index, PeerId, Time};
+use wire::{CellId, Contact, Index, PeerId, Tick, Time, decode};
 
 use super::{ASK_AGAIN, Custodian, VISIT_EVERY, Ward};
 use crate::Rare;
-use crate::cell::{Cut, Founding, ThawCommand};
+use crate::cell::{Cut, Founding, Reading, ThawCommand};
 use crate::coordinator::Desk;
 use crate::message::{DepositTalk, Message, SigningRequest, SigningTalk};
 use crate::net::Net;
@@ -29,6 +29,7 @@ struct Call {
     sources: Vec<Contact>,
     subject: Subject,
     certificate: ExportCertificate,
+    clock: Option<Reading>,
 }
 
 impl Ward {
@@ -61,7 +62,8 @@ impl Ward {
         let certificate = earlier.map_or_else(|| ExportCertificate::for_voters_of(config), |it| it.certificate);
         let (me, own) = (net.me.id, certificate.attest(&net.identity, subject, None));
         let sources = founders.chain(callers).collect();
-        let call = Call { founders: needed, founding: founding.clone(), sources, subject, certificate };
+        let clock = desk.state.custody.successors.get(&cell).and_then(|it| decode(&it.clock).ok());
+        let call = Call { founders: needed, founding: founding.clone(), sources, subject, certificate, clock };
         self.waking.unsigned = Some(Box::new(call));
         self.waking.on_signed(net, (custodian, cell), me, subject, own);
 
@@ -89,8 +91,9 @@ impl Waking {
                 && call.certificate.names_a_majority()
         };
         let Some(call) = self.unsigned.take_if(completes) else { return };
-        let Call { founders, founding, sources, certificate, .. } = *call;
-        let talk = Box::new(DepositTalk::Wake { founding, sources, certificate });
+        let Call { founders, founding, sources, certificate, clock, .. } = *call;
+        let tick = clock.map_or(Tick(0), |it| it.at(net.date()));
+        let talk = Box::new(DepositTalk::Wake { founding, sources, certificate, tick });
         for founder in founders {
             net.send(&founder, Message::Deposit { ward, custodian, talk: talk.clone() });
         }

@@ -11,7 +11,7 @@ use protocol::Trouble;
 use wire::{Blob, Bytes, CellId, Contact, Hash, Index, Time, decode};
 
 use super::policy::{Part, part};
-use crate::cell::{Contents, Founding, tree};
+use crate::cell::{Clock, Contents, Founding, tree};
 use crate::chunks::{Reader, Source};
 use crate::coordinator::VISIT_EVERY;
 use crate::disk::Waiter;
@@ -60,8 +60,8 @@ enum Job {
     Hold {
         seat: bool,
     },
-    /// With the parts of the snapshot that have been read.
-    Wake(Founding, BTreeMap<Hash, Bytes>),
+    /// With the ward's clock, and the parts of the snapshot that have been read.
+    Wake(Founding, Clock, BTreeMap<Hash, Bytes>),
 }
 
 impl Deposits {
@@ -105,17 +105,21 @@ impl Host {
             DepositTalk::Wake { founding, .. } if self.founders_seat(ward, &founding).is_none() => {
                 return answer(env, from, custodian, ward, ThawTalk::Woken);
             }
-            DepositTalk::Wake { founding, sources, certificate } => {
+            DepositTalk::Wake { founding, sources, certificate, tick } => {
                 if !certificate.certifies(founding.subject(&env.net.world, custodian, ward)) {
                     return;
                 }
                 if !env.routes.knows_signers(custodian, &certificate) && !env.planted.has(wire::Bug::WakeOnAnySignature)
                 {
-                    let talk = Box::new(DepositTalk::Wake { founding, sources, certificate });
+                    let talk = Box::new(DepositTalk::Wake { founding, sources, certificate, tick });
                     let again = (from, Message::Deposit { ward, custodian, talk });
                     return env.routes.seek_signers(&mut env.net, custodian, Some(again));
                 }
-                (founding.contents.clone(), sources, Job::Wake(founding, BTreeMap::new()))
+                let mut clock = Clock::new(env.net.now);
+                if clock.tolerates(tick, env.net.now) {
+                    clock.observe(tick, env.net.now);
+                }
+                (founding.contents.clone(), sources, Job::Wake(founding, clock, BTreeMap::new()))
             }
         };
         if self.deposits.held.len() >= MAX_DEPOSITS && !self.deposits.held.contains_key(&key) {
@@ -192,7 +196,8 @@ impl Host {
     /// Whatever fails here is tried again when the custodian next asks.
     pub fn on_snapshot_read(&mut self, env: &mut Env, ward: CellId, hash: Hash, contents: Blob) {
         let Some(deposit) = self.deposits.held.get_mut(&(ward, false)) else { return };
-        let (Some((asker, custodian, Job::Wake(founding, parts))), Blob::Bytes(part)) = (&mut deposit.job, contents)
+        let (Some((asker, custodian, Job::Wake(founding, clock, parts))), Blob::Bytes(part)) =
+            (&mut deposit.job, contents)
         else {
             return;
         };
@@ -200,7 +205,7 @@ impl Host {
         let parts: Option<Vec<_>> =
             founding.contents.snapshot.iter().map(|it| Some(&parts.get(&it.hash)?[..])).collect();
         let Some(encoded) = parts.map(|parts| parts.concat()) else { return };
-        let (asker, custodian, founding) = (*asker, *custodian, founding.clone());
+        let (asker, custodian, founding, clock) = (*asker, *custodian, founding.clone(), *clock);
         deposit.job = None;
 
         let snapshot =
@@ -220,11 +225,12 @@ impl Host {
         }
         if self.replicas.get(&ward).is_some_and(|old| !old.group.is_succeeded_by(&snapshot)) {
             env.raise(ward, Trouble::Forked, Some(asker.id));
-        } else if let Some(seat) = self.seats.seat(env.net.now, ward, member)
+        } else if let Some(mut seat) = self.seats.seat(env.net.now, ward, member)
             && self.may_be_succeeded(&env.net, ward)
         {
             self.put_to_sleep(env, ward, Reason::Superseded);
             tracing::info!(cell = ward.0, custodian = custodian.0, "founding the successor of a frozen group");
+            seat.clock = clock;
             self.fill(env, ward, member, seat, snapshot);
             self.drive(env);
             answer(env, asker, custodian, ward, ThawTalk::Woken);

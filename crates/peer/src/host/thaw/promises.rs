@@ -16,7 +16,7 @@ use link::Condition;
 use wire::{Blob, Bytes, CellId, ChunkRef, Time, encode};
 
 use super::policy::{Part, part};
-use crate::cell::{Bond, Contents, Manifest, Progress, Promise, Report, quorum, tree};
+use crate::cell::{Bond, Contents, Manifest, Progress, Promise, Reading, Report, quorum, tree};
 use crate::env::Env;
 use crate::friends::is_online;
 use crate::host::Host;
@@ -36,6 +36,8 @@ const SOON: Duration = Duration::from_secs(1);
 const LATER: Duration = Duration::from_secs(12);
 /// An inquiry that has got nowhere for this long goes on at the slower pace.
 const EAGER: Duration = Duration::from_secs(30);
+/// A report that awaits somebody who is online is soon out of date, if its custodian runs. It is asked for so often, and lasts so long.
+const WHILE_AWAITED: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(8));
 /// Inquiries that speak in one round of chores. It keeps a voter within its allowance at a custodian.
 const AT_ONCE: usize = 128;
 
@@ -90,8 +92,8 @@ impl Bound {
         env.chunks.pin(&contents.all());
         parts.into_iter().for_each(|(name, part)| env.chunks.store(&mut env.net, name, part));
         let voters = snapshot.config.voters().map(|voter| (voter.id, voter.contact.id)).collect();
-        let (renounced, mandate) = (group.renounced(), Bytes::new());
-        let manifest = Manifest { rank: snapshot.rank(), voters, renounced, contents, mandate };
+        let (renounced, clock) = (group.renounced(), Bytes::new());
+        let manifest = Manifest { rank: snapshot.rank(), voters, renounced, contents, clock };
         Self { bond, written: 0, manifest, is_held: false, wants_log: false }
     }
 }
@@ -142,8 +144,9 @@ impl Host {
     }
 
     /// The thaw of this cell, if one is under way and some voter has promised, and its custodian.
-    pub fn progress(&self, now: Time, cell: CellId) -> Option<(CellId, &Progress)> {
-        let reports = self.promises.0.get(&cell)?.reports.iter().filter(|(.., at)| now - *at < EAGER);
+    pub fn progress(&self, net: &Net, cell: CellId) -> Option<(CellId, &Progress)> {
+        let lasts = |report| if awaits_somebody_online(net, report) { WHILE_AWAITED.1 } else { EAGER };
+        let reports = self.promises.0.get(&cell)?.reports.iter().filter(|(_, it, at)| net.now - *at < lasts(it));
         reports
             .filter_map(|(custodian, report, _)| Some((*custodian, report.thaw.as_ref()?)))
             .max_by_key(|(_, it)| it.promised.len())
@@ -185,6 +188,10 @@ impl Host {
         let (mut in_turn, mut spoken) = (Vec::from_iter(&mut self.promises.0), 0);
         in_turn.sort_by_key(|(_, inquiry)| inquiry.asked);
         for (&cell, inquiry) in in_turn {
+            if let Some((bound, replica)) = inquiry.bound.as_mut().zip(self.replicas.get(&cell)) {
+                let tick = replica.clock.tick_at(env.net.now);
+                bound.manifest.clock = encode(&Reading { date: env.net.date(), tick });
+            }
             inquiry.tend(env, cell, adrift(cell, inquiry), spoken < AT_ONCE);
             spoken += usize::from(inquiry.asked == env.net.now);
         }
@@ -242,6 +249,10 @@ impl Host {
     }
 }
 
+fn awaits_somebody_online(net: &Net, report: &Report) -> bool {
+    report.thaw.as_ref().is_some_and(|it| it.needed > 0 && it.awaited.iter().any(|&peer| is_online(net, peer)))
+}
+
 fn can_resume(net: &Net, group: &Group) -> bool {
     group.can_resume(net.now, |peer| is_online(net, peer))
 }
@@ -295,6 +306,13 @@ impl Inquiry {
         let wants_release = self.bound.is_some() && !is_stranded;
         if !std::mem::replace(&mut self.wanted_release, wants_release) && wants_release {
             (self.since, self.next) = (now, now);
+        }
+        if self
+            .reports
+            .iter()
+            .any(|(_, it, at)| now - *at < WHILE_AWAITED.1 + LATER && awaits_somebody_online(&env.net, it))
+        {
+            self.next = self.next.min(self.asked + WHILE_AWAITED.0);
         }
         let is_due = match group {
             _ if now < self.next || !may_speak => false,
