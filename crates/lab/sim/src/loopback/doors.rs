@@ -52,7 +52,7 @@ impl Loopback {
         self.start(&[peer]);
     }
 
-    /// Whether its door would hang up, so that it tries another.
+    /// Whether its door would tell it to try another.
     pub fn is_sent_on(&self, visitor: usize) -> bool {
         self.machines[visitor].process.as_ref().is_some_and(|peer| peer.is_door_cut_off())
     }
@@ -85,7 +85,11 @@ impl Loopback {
         }
         if let Some((door, page)) = door.zip(machine.page.as_mut()) {
             let (resumes, invite) = (page.login.resume(), machine.folder.invite.as_ref().map(|it| (it, "")));
-            process.enter_by(door, door, peer::Visit { last_login: page.last_login, resumes, memory: &page.memory, invite });
+            process.enter_by(
+                door,
+                door,
+                peer::Visit { last_login: page.last_login, resumes, memory: &page.memory, invite },
+            );
         }
     }
 
