@@ -73,7 +73,7 @@ pub use lack::{Lack, Presence};
 pub use log::{Entry, LogSnapshot, Payload};
 pub use message::Message;
 pub use receipt::Receipt;
-pub use restart::{Act, Doubt, Refutation};
+pub use restart::{Act, Doubt, Hearing, Refutation};
 pub use slack::WRITE_SLACK;
 pub use succession::Rank;
 #[cfg(doc)]
@@ -97,9 +97,9 @@ pub trait Liveness {
     fn is_silent(&self, peer: PeerId) -> bool {
         self.standing(peer) == Standing::Doubtful
     }
-    /// Whether it has answered since this peer started, or has not had the time to.
-    fn is_heard(&self, _peer: PeerId) -> bool {
-        false
+    /// How long an unconfirmed member should wait for its answer.
+    fn hearing(&self, _peer: PeerId) -> Hearing {
+        Hearing::Unheard
     }
     /// Whether it is saying goodbye, but began after this peer did. It may then still be given a vote.
     fn quit_after_us(&self, _peer: PeerId) -> bool {

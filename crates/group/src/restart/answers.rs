@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use wire::{Epoch, Index, MemberId, PeerId, Time};
 
-use super::{Act, Doubt, Refutation};
+use super::{Act, Doubt, Hearing, Refutation};
 use crate::election::Candidacy;
 use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
-use crate::{Configuration, Group, Liveness, LogSnapshot, Message, Notable, Payload, Standing};
+use crate::{Configuration, Group, Liveness, LogSnapshot, Member, Message, Notable, Payload, Standing};
 
 /// Between rounds of asking. A voter that comes back is asked at once.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -71,9 +71,9 @@ impl Group {
                 && confirmation.answers.iter().all(|answer| answer.member != voter.id || !still_counts(answer))
         });
         confirmation.last_call.known = configs.iter().flat_map(|config| config.voters().map(|it| it.id)).collect();
-        confirmation.last_call.asked = unanswered.iter().map(|voter| voter.id).collect();
-        let in_reach = unanswered.iter().filter(|it| peers.is_heard(it.contact.id) && !vacant.contains(&it.id));
-        confirmation.last_call.in_reach = in_reach.map(|voter| voter.id).collect();
+        let hearing =
+            |it: &Member| if vacant.contains(&it.id) { Hearing::Unheard } else { peers.hearing(it.contact.id) };
+        confirmation.last_call.asked = unanswered.iter().map(|voter| (voter.id, hearing(voter))).collect();
         (confirmation.has_asked, confirmation.last_call.asked_at) = (true, now);
         for voter in unanswered {
             self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), self.confirm())));

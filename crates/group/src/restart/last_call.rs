@@ -9,24 +9,47 @@ use std::time::Duration;
 use wire::{MemberId, Time};
 
 use super::Confirmation;
-use crate::Configuration;
+use crate::message::Body;
+use crate::{Configuration, Message};
 
-/// For a voter that has not been heard, and is not known to be down yet.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// For one that is heard. On the thinnest line it may owe an answer in each of thousands of cells, but it may also be a liar.
-const LONG_PATIENCE: Duration = Duration::from_secs(60);
+/// What a peer knows of another's being in reach.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Hearing {
+    /// It is only not known to be down yet.
+    #[default]
+    Unheard,
+    /// Or there has been no time to hear it.
+    Heard,
+    /// It has just answered for another cell. On the thinnest line it may owe an answer in each of thousands.
+    Answering,
+}
+
+impl Hearing {
+    /// Each has an end, since a liar could be silent for ever.
+    pub(super) fn patience(self) -> Duration {
+        Duration::from_secs(match self {
+            Self::Unheard => 2,
+            Self::Heard => 12,
+            Self::Answering => 120,
+        })
+    }
+}
 
 #[derive(Default)]
 pub(super) struct LastCall {
     /// The voters at the last round of asking. A log that has been taken since may have others.
     pub known: Vec<MemberId>,
     /// Those that were not down then, and had yet to answer.
-    pub asked: Vec<MemberId>,
-    /// Those of them whose peers are heard, and have not said that they have no replica to answer from.
-    pub in_reach: Vec<MemberId>,
+    pub asked: Vec<(MemberId, Hearing)>,
     pub asked_at: Time,
     /// When there were first enough answers.
     pub began: Option<Time>,
+}
+
+impl Message {
+    pub fn answers_a_restart(&self) -> bool {
+        matches!(self.body, Body::Vouch { .. } | Body::Fetched(_))
+    }
 }
 
 impl Confirmation {
@@ -45,11 +68,9 @@ impl Confirmation {
             self.hurry();
             return true;
         }
-        if !silent.iter().any(|id| self.last_call.asked.contains(id)) {
-            return false;
-        }
-        let is_any_in_reach = silent.iter().any(|id| self.last_call.in_reach.contains(id));
-        let ends = *self.last_call.began.get_or_insert(now) + if is_any_in_reach { LONG_PATIENCE } else { PATIENCE };
+        let awaited = self.last_call.asked.iter().filter(|(id, _)| silent.contains(id));
+        let Some(patience) = awaited.map(|(_, hearing)| hearing.patience()).max() else { return false };
+        let ends = *self.last_call.began.get_or_insert(now) + patience;
         self.wake = self.wake.min(ends);
         // Only a round of asking tells who is heard by now, and a busy peer's may come late.
         self.last_call.asked_at < ends

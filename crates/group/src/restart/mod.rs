@@ -53,6 +53,7 @@ use self::answers::Answer;
 pub use self::doubt::{Act, Doubt};
 pub use self::hearsay::Refutation;
 pub(crate) use self::incarnations::{Incarnations, PlacedIncarnation};
+pub use self::last_call::Hearing;
 use self::last_call::LastCall;
 pub(crate) use self::pacing::NewsDebts;
 use crate::group::Phase;

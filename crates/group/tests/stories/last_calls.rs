@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_group::{Change, Notable, Role};
+use driftmoor_group::{Change, Hearing, Notable, Role};
 
 use crate::crew::{Crew, seat};
 
@@ -64,15 +64,15 @@ fn a_voter_that_is_up_and_never_answers_does_not_keep_the_rebooted_waiting() {
     assert!("ABCD".chars().all(|name| crew.role(name) != Role::Unconfirmed));
 }
 
-fn all_hear(crew: &mut Crew, heard: char) {
+fn all_hear(crew: &mut Crew, hearing: Hearing) {
     for home in crew.homes.values_mut() {
-        home.peers.heard = vec![heard];
+        home.peers.hearing = hearing;
     }
 }
 
 #[test]
 fn one_whose_peer_is_heard_is_waited_for_though_its_line_holds_its_answers_up_for_long() {
-    for seconds in [3, 10, 50] {
+    for (hearing, seconds) in [(Hearing::Heard, 3), (Hearing::Heard, 10), (Hearing::Answering, 100)] {
         let mut crew = Crew::of("ABCDE");
         let backups = ['A', 'B'].map(|name| (name, crew.backup(name)));
         crew.crash("CD");
@@ -83,7 +83,7 @@ fn one_whose_peer_is_heard_is_waited_for_though_its_line_holds_its_answers_up_fo
         backups.into_iter().for_each(|(name, backup)| crew.restore(name, backup));
         // At the first round of asking nobody has been heard yet.
         crew.run_for(Duration::from_secs(1));
-        all_hear(&mut crew, 'E');
+        all_hear(&mut crew, hearing);
         crew.run_for(Duration::from_secs(seconds));
         crew.release().into_iter().for_each(|letter| crew.deliver(letter));
         crew.assert_agreed("ABCDE");
@@ -92,7 +92,9 @@ fn one_whose_peer_is_heard_is_waited_for_though_its_line_holds_its_answers_up_fo
 
 #[test]
 fn but_not_for_good_nor_once_it_says_that_it_has_no_replica() {
-    for (is_wiped, seconds) in [(false, 63), (true, 3)] {
+    for (hearing, is_wiped, seconds) in
+        [(Hearing::Heard, false, 13), (Hearing::Answering, false, 121), (Hearing::Answering, true, 3)]
+    {
         let mut crew = Crew::of("ABCDE");
         crew.crash("ABCDE");
         crew.hold(move |letter| letter.from == 'E' && !is_wiped);
@@ -102,7 +104,7 @@ fn but_not_for_good_nor_once_it_says_that_it_has_no_replica() {
             crew.reboot("E");
         }
         crew.reboot("ABCD");
-        all_hear(&mut crew, 'E');
+        all_hear(&mut crew, hearing);
         crew.run_for(Duration::from_secs(seconds));
         assert!("ABCD".chars().all(|name| crew.role(name) != Role::Unconfirmed));
     }

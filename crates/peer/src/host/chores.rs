@@ -34,6 +34,7 @@ impl Host {
         self.outputs = Vec::new();
         self.mind_limits(env);
         self.continue_poll(env);
+        env.net.forget_old_answers();
         self.greet_former_twins(&env.net);
         if env.net.links.own_vitals().is_strained() {
             self.touch_where(|replica| replica.controller.is_some(), |_| {});

@@ -95,6 +95,10 @@ impl Host {
         if !self.admits_if_unborn(env, cell, &message) {
             return;
         }
+        if message.answers_a_restart() && self.has_member(cell, from.id) && self.replicas[&cell].group.doubt().is_some()
+        {
+            env.net.answerers.insert(from.id, env.net.now);
+        }
         self.reclaim(env, from, cell, &message);
         self.tell_clock(env, from, cell, &message);
         message.snapshot().inspect(|snapshot| self.make_way(env, cell, message.addressee(), snapshot));

@@ -3,13 +3,36 @@
 //! That is more than who may host or route. The routing table has two places for a home, and a peer whose disk is full
 //! [stands](Net::standing) as if it were down, but either may hold what nobody else does.
 
+use std::time::Duration;
+
+use group::Hearing;
 use link::Health;
 use wire::{Contact, Lineage, PeerId, Set};
 
 use super::Net;
 use crate::sizes::SMALL_WORLD;
 
+/// After a start, whoever is in reach has been heard by then, through a home router or a door, and with several losses.
+const FIRST_HANDSHAKES: Duration = Duration::from_secs(5);
+/// A peer that works through a backlog of answers is never silent for this long.
+const BETWEEN_ANSWERS: Duration = Duration::from_secs(8);
+
 impl Net {
+    pub fn hearing(&self, peer: PeerId) -> Hearing {
+        if self.answerers.get(&peer).is_some_and(|&at| self.now - at < BETWEEN_ANSWERS) {
+            Hearing::Answering
+        } else if self.is_responsive(peer) || self.now - self.booted < FIRST_HANDSHAKES {
+            Hearing::Heard
+        } else {
+            Hearing::Unheard
+        }
+    }
+
+    pub fn forget_old_answers(&mut self) {
+        self.answerers.retain(|_, at| self.now - *at < BETWEEN_ANSWERS);
+        self.answerers.shrink_to_fit();
+    }
+
     /// Whether it runs and can be reached, whatever the state of its disk.
     pub fn is_responsive(&self, peer: PeerId) -> bool {
         self.links.heard(peer) && self.links.state(peer).0 != Health::Down

@@ -57,8 +57,6 @@ const LONGEST_FOR_GROUP: usize = 48 << 10;
 const BACKED_UP: Duration = Duration::from_millis(80);
 /// Partners raise the alarm over a peer that is silent for this long.
 const LONG_LAPSE: Duration = Duration::from_millis(200);
-/// After a start, whoever is in reach has been heard by then, through a home router or a door, and with several losses.
-const FIRST_HANDSHAKES: Duration = Duration::from_secs(5);
 /// A peer that is cut off from a big world remembers far more contacts than this.
 const FEW_REMEMBERED: usize = 32;
 
@@ -133,6 +131,8 @@ pub(crate) struct Net {
     pub bundles: Bundles,
     pub census: Census,
     pub distrusted: Vec<(PeerId, Time)>,
+    /// When each last answered an unconfirmed replica.
+    pub answerers: Map<PeerId, Time>,
     pub lineages: Lineages,
     pub orders: Orders,
     /// Once this peer has been asked to quit.
@@ -556,8 +556,8 @@ impl Liveness for Peers<'_> {
         self.net.links.silent_since(self.net.now, peer).is_some()
     }
 
-    fn is_heard(&self, peer: PeerId) -> bool {
-        self.net.is_responsive(peer) || self.net.now - self.net.booted < FIRST_HANDSHAKES
+    fn hearing(&self, peer: PeerId) -> group::Hearing {
+        self.net.hearing(peer)
     }
 
     fn quit_after_us(&self, peer: PeerId) -> bool {
@@ -622,6 +622,7 @@ impl Net {
             bundles: Bundles::default(),
             census: Census::default(),
             distrusted: Vec::new(),
+            answerers: Map::default(),
             goodbye: None,
             crowd_meter: Default::default(),
             processor: Default::default(),

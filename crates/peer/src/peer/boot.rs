@@ -89,6 +89,7 @@ impl Peer {
             bundles: Default::default(),
             census: Default::default(),
             distrusted: Vec::new(),
+            answerers: Default::default(),
             goodbye: None,
             crowd_meter: Default::default(),
             processor: Default::default(),

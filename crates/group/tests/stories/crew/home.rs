@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use driftmoor_group::records::Stored;
-use driftmoor_group::{Group, Liveness, Output, Signer, Standing};
+use driftmoor_group::{Group, Hearing, Liveness, Output, Signer, Standing};
 use wire::{Bytes, CellId, Contact, Hash, Identity, MemberId, PeerId, Time};
 
 pub type Disk = BTreeMap<u64, Bytes>;
@@ -79,8 +79,8 @@ impl Home {
 pub struct Peers {
     pub down: Vec<char>,
     pub doubtful: Vec<char>,
-    /// Their peers answer, whatever becomes of their group's messages.
-    pub heard: Vec<char>,
+    /// Of all who are not down, whatever becomes of this group's messages.
+    pub hearing: Hearing,
     pub queue: Duration,
     pub slowness: Duration,
 }
@@ -94,8 +94,8 @@ impl Liveness for Peers {
         }
     }
 
-    fn is_heard(&self, peer: PeerId) -> bool {
-        self.heard.contains(&name(peer))
+    fn hearing(&self, _: PeerId) -> Hearing {
+        self.hearing
     }
 
     /// The alphabet is the order of succession.

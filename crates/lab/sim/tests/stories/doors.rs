@@ -553,3 +553,21 @@ fn every_visitor_of_a_door_that_also_carried_hosts_goes_on_within_five_seconds()
     let longest = report.figure("door_switch_ms.max").unwrap_or(f64::INFINITY);
     assert!(longest < 5000.0, "{longest} ms");
 }
+
+#[test]
+fn temp_met() {
+    for extra in 0..12 {
+        let mut world = world(14);
+        world.run_for(Duration::from_millis(370 * extra));
+        let old = visitor(&mut world, DOORS[0]);
+        time_to_play(&mut world, old);
+        world.run_for(secs(5));
+        let new = moved_to(&mut world, old, DOORS[1]);
+        world.kill(&[old]);
+        time_to_play(&mut world, new);
+        let first = world.status(new).contacts;
+        world.run_for(secs(2));
+        let scene = world.look(new).unwrap();
+        println!("{first} {} door votes {}", world.status(new).contacts, scene.voters.len());
+    }
+}

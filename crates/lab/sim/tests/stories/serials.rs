@@ -187,7 +187,7 @@ fn a_sound_disk_opens_after_each_of_many_power_cuts_in_mid_play() {
         world.run_for(Duration::from_micros(300 * round));
         world.cut_the_power(&[ADA]);
         world.start(&[ADA]);
-        world.run_for(secs(7));
+        world.run_for(secs(10));
         assert!(has_opened(&world) && world.status(ADA).restored.is_none(), "in round {round}");
     }
 }
