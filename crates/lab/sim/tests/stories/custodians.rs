@@ -1,9 +1,11 @@
 //! Thaws that go wrong halfway: the custodian, the holders of the log or the successor's founders fail too.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use driftmoor_sim::{Sim, Verdict};
-use peer::hostile::Lie;
+use peer::hostile::{self, Lie};
 use peer::{Rare, stored};
 use stage::PeerNo;
 use stage::scenario::DiskFate;
@@ -287,6 +289,19 @@ fn founders_are_woken_however_late_they_come_back() {
         let (mut sim, cell) = world();
         let old = group_at(&sim, sim.voters(cell)[0], cell).unwrap().1.index;
         begin_thaw(&mut sim, cell);
+        // Only the first four to be called hear it before the power cut.
+        let called = Mutex::new(BTreeSet::new());
+        sim.intercept(move |_, _, to, packet| {
+            let kinds = hostile::kinds_of(&packet.head[1..]);
+            if !kinds.is_some_and(|it| it.0.iter().any(|kind| kind == "DepositTalk Wake")) {
+                return Verdict::Pass;
+            }
+            let mut called = called.lock().unwrap();
+            if called.len() < 4 {
+                called.insert(to);
+            }
+            if called.contains(&to) { Verdict::Pass } else { Verdict::Drop }
+        });
         let has_woken = |sim: &Sim, peer| group_at(sim, peer, cell).is_some_and(|(_, group)| group.index > old);
         sim.within(60, "a founder wakes", |sim| sim.peers().any(|peer| has_woken(sim, peer)));
         let first = sim.peers().find(|peer| has_woken(&sim, *peer)).unwrap();
@@ -294,6 +309,7 @@ fn founders_are_woken_however_late_they_come_back() {
         let majority = founders.len() / 2 + 1;
         founders.retain(|founder| !has_woken(&sim, *founder));
         power_cut(&mut sim, &founders[..majority]);
+        sim.intercept(|_, _, _, _| Verdict::Pass);
         sim.run_for(secs(away));
 
         let down: Vec<_> = sim.peers().filter(|peer| !sim.is_running(*peer)).collect();
