@@ -492,17 +492,16 @@ fn a_friend_who_has_heard_of_a_successor_soon_takes_its_founder_for_gone_though_
 #[test]
 fn a_successor_offers_visitors_no_door_that_has_stayed_in_the_old_world() {
     let mut world = world(4);
-    let trusted = |world: &Loopback| world.peer(DOORS[0]).doors().iter().filter(|it| it.is_trusted).count();
-    assert_eq!(trusted(&world), 2);
+    assert!(is_in_a_link(&mut world, DOORS[0]));
     let everybody = world.everybody();
     world.kill(&everybody);
-    world.refound(DOORS[0], &everybody).unwrap();
-    world.start(&[DOORS[1]]);
+    world.refound(ADA, &everybody).unwrap();
+    world.start(&[DOORS[0]]);
     world.run_for(secs(20));
-    assert_eq!(trusted(&world), 1);
-    world.follow(DOORS[1]).unwrap();
+    assert!(!is_in_a_link(&mut world, DOORS[0]));
+    world.follow(DOORS[0]).unwrap();
     world.run_for(secs(20));
-    assert_eq!(trusted(&world), 2);
+    assert!(is_in_a_link(&mut world, DOORS[0]));
 }
 
 /// Bug 1050.
@@ -552,22 +551,4 @@ fn every_visitor_of_a_door_that_also_carried_hosts_goes_on_within_five_seconds()
     check_the_promises(&report);
     let longest = report.figure("door_switch_ms.max").unwrap_or(f64::INFINITY);
     assert!(longest < 5000.0, "{longest} ms");
-}
-
-#[test]
-fn temp_met() {
-    for extra in 0..12 {
-        let mut world = world(14);
-        world.run_for(Duration::from_millis(370 * extra));
-        let old = visitor(&mut world, DOORS[0]);
-        time_to_play(&mut world, old);
-        world.run_for(secs(5));
-        let new = moved_to(&mut world, old, DOORS[1]);
-        world.kill(&[old]);
-        time_to_play(&mut world, new);
-        let first = world.status(new).contacts;
-        world.run_for(secs(2));
-        let scene = world.look(new).unwrap();
-        println!("{first} {} door votes {}", world.status(new).contacts, scene.voters.len());
-    }
 }
