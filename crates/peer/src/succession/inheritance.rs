@@ -175,8 +175,8 @@ impl Inheritance {
 
     /// This key's records in a new folder, of this world or of one with the same members.
     fn own_records(&self, contacts: &[Contact]) -> Records {
-        let unchanged = [Record::Friends, Record::HostNames, Record::Providers]
-            .map(|it| (it, self.each(it).next().cloned()));
+        let unchanged =
+            [Record::Friends, Record::HostNames, Record::Providers].map(|it| (it, self.each(it).next().cloned()));
         let made = [
             (Record::Contacts, Some(encode(&self.contacts(contacts)))),
             (Record::Doors, self.each(Record::Doors).next().and_then(|it| crate::doors::inherited(it))),

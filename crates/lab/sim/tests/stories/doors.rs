@@ -97,7 +97,10 @@ fn without_a_route(world: &mut Loopback, visitor: usize) -> wire::Bytes {
 }
 
 pub fn outcome_of(world: &mut Loopback, peer: usize, request: Request) -> Outcome {
-    let outcome = |reply| if let Reply::Outcome { outcome, .. } = reply { Some(outcome) } else { None };
+    let outcome = |reply| match (reply, &request) {
+        (Reply::Outcome { id, outcome }, Request::Act { id: asked, .. }) if id == *asked => Some(outcome),
+        _ => None,
+    };
     world.ask(peer, |_| request.clone(), outcome).unwrap()
 }
 
@@ -492,17 +495,16 @@ fn a_friend_who_has_heard_of_a_successor_soon_takes_its_founder_for_gone_though_
 #[test]
 fn a_successor_offers_visitors_no_door_that_has_stayed_in_the_old_world() {
     let mut world = world(4);
-    let trusted = |world: &Loopback| world.peer(DOORS[0]).doors().iter().filter(|it| it.is_trusted).count();
-    assert_eq!(trusted(&world), 2);
+    assert!(is_in_a_link(&mut world, DOORS[0]));
     let everybody = world.everybody();
     world.kill(&everybody);
-    world.refound(DOORS[0], &everybody).unwrap();
-    world.start(&[DOORS[1]]);
+    world.refound(ADA, &everybody).unwrap();
+    world.start(&[DOORS[0]]);
     world.run_for(secs(20));
-    assert_eq!(trusted(&world), 1);
-    world.follow(DOORS[1]).unwrap();
+    assert!(!is_in_a_link(&mut world, DOORS[0]));
+    world.follow(DOORS[0]).unwrap();
     world.run_for(secs(20));
-    assert_eq!(trusted(&world), 2);
+    assert!(is_in_a_link(&mut world, DOORS[0]));
 }
 
 /// Bug 1050.
