@@ -97,7 +97,10 @@ fn without_a_route(world: &mut Loopback, visitor: usize) -> wire::Bytes {
 }
 
 pub fn outcome_of(world: &mut Loopback, peer: usize, request: Request) -> Outcome {
-    let outcome = |reply| if let Reply::Outcome { outcome, .. } = reply { Some(outcome) } else { None };
+    let outcome = |reply| match (reply, &request) {
+        (Reply::Outcome { id, outcome }, Request::Act { id: asked, .. }) if id == *asked => Some(outcome),
+        _ => None,
+    };
     world.ask(peer, |_| request.clone(), outcome).unwrap()
 }
 
