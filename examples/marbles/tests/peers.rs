@@ -52,12 +52,20 @@ fn marbles(release: &str, folder: &Path, arguments: &[&str]) -> Command {
     command
 }
 
+/// Any port of a loopback address that is this peer's alone, so that nobody takes the port while the peer is down.
+fn own_address(folder: &Path) -> String {
+    let [a, b, c, ..] = wire::Hash::of(folder.as_os_str().as_encoded_bytes()).0;
+    format!("127.{}.{b}.{}:0", a | 128, 1 + c % 254)
+}
+
 async fn start(release: &str, folder: &Path, arguments: &[&str]) -> (Child, Client) {
     let mut command = marbles(release, folder, arguments);
-    command
-        .args(["--listen", "127.0.0.1:0", "--map-port", "never", "--dht", "off", "--lan", "off", "--marks"])
-        .arg(folder.with_extension("marks"));
-    command.arg("--state").arg(folder.with_extension("state"));
+    // A peer comes back on the ports that it had. With no DHT, friends who had all moved might never meet again.
+    if !folder.exists() {
+        command.args(["--listen", &own_address(folder), "--http", &own_address(folder)]);
+    }
+    command.args(["--map-port", "never", "--dht", "off", "--lan", "off"]);
+    command.arg("--marks").arg(folder.with_extension("marks")).arg("--state").arg(folder.with_extension("state"));
     let log = File::options().create(true).append(true).open(folder.with_extension("log")).unwrap();
     let process = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
     step(format!("{} starts", folder.display()));
@@ -227,12 +235,13 @@ async fn buggy_story(root: &Path) {
     assert!(matches!(insist(&bob, Action::Write("next door".into())).await, Outcome::Saved { .. }));
 
     assert!(peers.iter_mut().all(|(process, _)| process.try_wait().unwrap().is_none()), "a peer has ended");
-    // Each comes back at another port, so they go one at a time.
     for (peer, running) in peers.iter_mut().enumerate() {
         running.0.kill().await.unwrap();
         *running = start(FIRST, &folder(peer), &["run"]).await;
-        step("it finds the others");
-        run_until(FIRST, &folder(peer), &["status"], "2 contacts").await;
+        step("it hears from both others");
+        while running.1.status().await.unwrap().partners_up < 2 {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
     }
     let ada = &peers[1].1;
     assert!(matches!(insist(ada, Action::Take((home, 1))).await, Outcome::Saved { .. }));
