@@ -32,9 +32,11 @@ enum Task {
         /// Only these, and the builds that they need
         stages: Vec<Stage>,
     },
-    /// One stage by itself. `test` runs this, so that each has its own log and priority
+    /// Run the real-time and browser tests many times under load, to find those that fail now and then
+    Repeat(checks::repeat::Options),
+    /// One stage by itself. `test` and `repeat` run this, so that each has its own log and priority
     #[command(hide = true)]
-    Stage { stage: Stage },
+    Stage { stage: Stage, names: Vec<String> },
     /// Only check and test web/, in Node and in a browser
     TestWeb,
     /// Only build for Windows, and test that under Wine
@@ -71,7 +73,8 @@ fn main() -> ExitCode {
     let done = match Task::parse() {
         Task::Play(options) => play::play(options),
         Task::Test { stages } => checks::run(&stages),
-        Task::Stage { stage } => stage.run(),
+        Task::Repeat(options) => checks::repeat::repeat(options),
+        Task::Stage { stage, names } => stage.run(&names),
         Task::TestWeb => checks::run(&[Stage::WebLint, Stage::Web]),
         Task::TestWindows => checks::run(&[Stage::Windows]),
         Task::Advisories => tools::cargo_deny("advisories"),

@@ -31,10 +31,10 @@ pub fn lint() -> Result<()> {
     run(&mut npm("run check")).and(run(&mut npm("run lint")))
 }
 
-/// Runs so many files of tests at once, on programs that have been built.
-pub fn test(files: usize) -> Result<()> {
+/// Runs so many files of tests at once, on programs that have been built. With `names`, only files that have one in theirs.
+pub fn test(files: usize, names: &[String]) -> Result<()> {
     let mut vitest = npm(&format!("test -- --file-parallelism --max-workers={files} --reporter=verbose"));
-    run(vitest.env("CHROMIUM", chromium()?).env("CARGO_TARGET_DIR", target_dir()))
+    run(vitest.args(names).env("CHROMIUM", chromium()?).env("CARGO_TARGET_DIR", target_dir()))
 }
 
 pub fn install() -> Result<()> {

@@ -1,5 +1,6 @@
 //! `cargo xtask test`: runs the stages side by side, each as a process with its own log. See journal/quick-checks.md.
 
+pub mod repeat;
 mod report;
 mod stages;
 
@@ -24,16 +25,13 @@ const SIDE_BY_SIDE_FROM: usize = 16;
 /// Runs these stages, or with none every stage. One that fails stops no other.
 pub fn run(chosen: &[Stage]) -> Result<()> {
     fs::create_dir_all(output_dir())?;
-    // The build replaces this program's own file.
-    let program = output_dir().join("xtask");
-    fs::copy(std::env::current_exe()?, &program)?;
+    fs::copy(std::env::current_exe()?, own_copy())?;
     let start = Instant::now();
     let outcomes = schedule(&with_needs(chosen), cores() >= SIDE_BY_SIDE_FROM, |stage| {
         println!("==== {stage} begins");
-        let began = start.elapsed();
-        let (passed, log) = run_apart(&program, stage).unwrap_or_else(|error| (false, format!("error: {error:#}\n")));
-        println!("==== {stage} has ended\n{log}");
-        Outcome { stage, passed, began, ended: start.elapsed(), log }
+        let outcome = run_apart(stage, &[], &output_dir().join(format!("{stage}.log")), start);
+        println!("==== {stage} has ended\n{}", outcome.log);
+        outcome
     });
     println!("{}\nThe logs are in {}", report::summary(&outcomes), output_dir().display());
     print!("{}", report::last_words(&outcomes));
@@ -67,14 +65,22 @@ fn schedule<T: Send + Sync>(stages: &BTreeSet<Stage>, side_by_side: bool, run: i
     outcomes.into_values().filter_map(OnceLock::into_inner).collect()
 }
 
-/// Whether it passed, and all that it printed.
-fn run_apart(program: &Path, stage: Stage) -> Result<(bool, String)> {
-    let path = output_dir().join(format!("{stage}.log"));
-    let log = File::create(&path)?;
-    let mut command = Command::new(program);
-    command.args(["stage", &stage.to_string()]).env("NO_COLOR", "1").env("CARGO_TERM_COLOR", "never");
-    let status = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).status()?;
-    Ok((status.success(), String::from_utf8_lossy(&fs::read(path)?).into_owned()))
+/// Runs a stage as a process that prints to `log`. Its times count from `start`.
+fn run_apart(stage: Stage, names: &[String], log: &Path, start: Instant) -> Outcome {
+    let began = start.elapsed();
+    let run = || -> Result<_> {
+        let (file, mut command) = (File::create(log)?, Command::new(own_copy()));
+        command.args(["stage", &stage.to_string()]).args(names).env("NO_COLOR", "1").env("CARGO_TERM_COLOR", "never");
+        let status = command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file).status()?;
+        Ok((status.success(), String::from_utf8_lossy(&fs::read(log)?).into_owned()))
+    };
+    let (passed, log) = run().unwrap_or_else(|error| (false, format!("error: {error:#}\n")));
+    Outcome { stage, passed, began, ended: start.elapsed(), log }
+}
+
+/// The build replaces this program's own file.
+fn own_copy() -> PathBuf {
+    output_dir().join("xtask")
 }
 
 fn output_dir() -> PathBuf {

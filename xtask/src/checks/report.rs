@@ -74,7 +74,7 @@ fn excerpt(stage: &Stage, title: &str, lines: &[&str]) -> String {
 
 impl Outcome {
     /// Its failed tests, or else why it failed, and the tests that this machine could not run.
-    fn remarks(&self) -> BTreeSet<&str> {
+    pub fn remarks(&self) -> BTreeSet<&str> {
         let lines = || self.log.lines().map(str::trim);
         let mut remarks = BTreeSet::new();
         if !self.passed {

@@ -80,7 +80,8 @@ impl Stage {
         }
     }
 
-    pub fn run(self) -> Result<()> {
+    /// With `names`, the stages that run in real time run only those tests.
+    pub fn run(self, names: &[String]) -> Result<()> {
         rustix::process::nice(self.niceness())?;
         match self {
             Self::Format => cargo_with("rustfmt", "fmt --all --check"),
@@ -99,8 +100,8 @@ impl Stage {
             Self::VirtualTime => {
                 run(tests("not group(real-time) & not package(driftmoor-swarm)")?.env("RAYON_NUM_THREADS", "1"))
             }
-            Self::RealTime => test_in_real_time(),
-            Self::Web => web::test((cores() / CORES_A_BROWSER).max(1)),
+            Self::RealTime => test_in_real_time(names),
+            Self::Web => web::test((cores() / CORES_A_BROWSER).max(1), names),
             Self::Windows => wine::test(),
         }
     }
@@ -129,7 +130,7 @@ fn tests(filter: &str) -> Result<Command> {
     Ok(tests)
 }
 
-fn test_in_real_time() -> Result<()> {
+fn test_in_real_time(names: &[String]) -> Result<()> {
     let has = |program| on_path(program).is_some() || Path::new("/usr/sbin").join(program).exists();
     let routers = need("the tools that make routers", "iproute2 nftables", || has("ip") && has("nft"));
     if let Err(error) = routers {
@@ -138,7 +139,7 @@ fn test_in_real_time() -> Result<()> {
     if let Err(error) = need("an ACME server", "pebble openssl", || has("pebble") && has("openssl")) {
         eprintln!("SKIPPED: the test of a door's certificate: {error}");
     }
-    run(&mut tests("group(real-time)")?)
+    run(tests("group(real-time)")?.args(names))
 }
 
 fn test_the_audit() -> Result<()> {

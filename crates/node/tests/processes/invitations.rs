@@ -285,7 +285,7 @@ async fn and_though_the_first_friend_whom_it_meets_has_not_heard_either() {
     world.stop(0, Signal::TERM).await;
     world.start(2, &["run"]);
     world.start(1, &["join", &pardon]);
-    eventually("they meet", async || world.client(1).status().await.ok().filter(|it| it.contacts > 0)).await;
+    eventually("they meet", async || world.client(1).status().await.ok().filter(|it| it.partners_up > 0)).await;
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     world.start(0, &["run"]);
     let code = pardon.parse::<wire::Invite>().unwrap().code;

@@ -166,7 +166,7 @@ async fn a_friends_damaged_log_is_told_to_the_founder_and_to_that_friend() {
     damage_the_log(&mut world, 1).await;
     (0..2).for_each(|peer| world.start(peer, &["run"]));
     for peer in 0..2 {
-        eventually("a meeting", async || world.client(peer).status().await.ok().filter(|it| it.contacts > 0)).await;
+        eventually("a meeting", async || world.client(peer).status().await.ok().filter(|it| it.partners_up > 0)).await;
     }
     let report = succeed(&mut world, 0, &["refound"]).await;
     assert!(report.contains(&format!("of peer {friend:.8}'s log")), "{report}");
