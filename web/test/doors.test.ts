@@ -6,15 +6,18 @@ import { Key } from "../src/visit/key";
 
 const WORLD = "00".repeat(32);
 const [A, B, C] = ["http://a", "http://b", "http://c"];
-const states = new Map<string, "open" | "full" | "silent">();
+const states = new Map<string, "open" | "far" | "full" | "silent">();
+const sockets: Socket[] = [];
 
 class Socket {
   onmessage: ((event: { data: string }) => void) | null = null;
+  onclose: (() => void) | null = null;
   private readonly url: string;
   private pulse?: ReturnType<typeof setInterval>;
 
   constructor(url: string) {
     this.url = url.replace(/^ws/, "http").replace("/door/visit", "");
+    sockets.push(this);
     this.say({ type: "door_welcome", world: WORLD, key: WORLD, doors: [...states.keys()] });
   }
 
@@ -30,7 +33,8 @@ class Socket {
   }
 
   private say(message: object): void {
-    setTimeout(() => states.get(this.url) !== "silent" && this.onmessage?.({ data: JSON.stringify(message) }), 20);
+    const ms = states.get(this.url) === "far" ? 800 : 20;
+    setTimeout(() => states.get(this.url) !== "silent" && this.onmessage?.({ data: JSON.stringify(message) }), ms);
   }
 }
 
@@ -96,6 +100,25 @@ test.each(LUCK)("it goes back to the door that it lost, if that returns and the 
   states.set(A, "silent").set(B, "full").set(C, "full");
   await vi.advanceTimersByTimeAsync(10_000);
   states.set(A, "open");
+  await vi.advanceTimersByTimeAsync(5000);
+  expect(entered).toEqual([A, A]);
+});
+
+test.each(LUCK)("so it does if that door is always slower to answer than a full one (%f)", async (lot) => {
+  vi.spyOn(Math, "random").mockReturnValue(lot);
+  const entered = await visitor([A, B]);
+  states.set(A, "silent").set(B, "full");
+  await vi.advanceTimersByTimeAsync(5000);
+  states.set(A, "far");
+  await vi.advanceTimersByTimeAsync(20_000);
+  expect(entered).toEqual([A, A]);
+});
+
+test.each(LUCK)("if its connection to such a door only dropped, it is back within five seconds (%f)", async (lot) => {
+  vi.spyOn(Math, "random").mockReturnValue(lot);
+  const entered = await visitor([A, B]);
+  states.set(A, "far").set(B, "full");
+  sockets.at(-1)!.onclose?.();
   await vi.advanceTimersByTimeAsync(5000);
   expect(entered).toEqual([A, A]);
 });

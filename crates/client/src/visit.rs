@@ -24,6 +24,8 @@ const SILENCE: Duration = Duration::from_secs(2);
 /// A door that has not answered by then is still waited for, but the next is called too.
 const HEAD_START: Duration = Duration::from_millis(500);
 const WELCOME_WITHIN: Duration = Duration::from_secs(6);
+/// For so long a silent door is not waited for once another has refused. One that answers later than a full one gets its turn then.
+const PASSED_OVER: Duration = Duration::from_secs(15);
 const LOAN: Duration = Duration::from_secs(600);
 const RENEW: Duration = Duration::from_secs(60);
 const PULSE: Duration = Duration::from_secs(5);
@@ -44,8 +46,8 @@ pub struct Visit {
 struct Remembered {
     /// The next to be tried comes first.
     doors: VecDeque<DoorUrl>,
-    /// The last that fell silent in use.
-    silent: Option<DoorUrl>,
+    /// The last that fell silent in use, and when.
+    silent: Option<(DoorUrl, Instant)>,
     last_login: u32,
     memory: Data,
 }
@@ -95,7 +97,8 @@ impl Visit {
             self.demote(&door);
             tried.push(door);
             // This one may have room again long before that one has been waited for.
-            tried.extend(self.remembered().silent.clone());
+            let silent = self.remembered().silent.clone();
+            tried.extend(silent.filter(|(_, since)| since.elapsed() < PASSED_OVER).map(|(door, _)| door));
         }
         Err(failure)
     }
@@ -165,7 +168,7 @@ impl Visit {
         tokio::spawn(async move {
             if let Err(error) = this.attend(socket, lent_to, outgoing, &incoming).await {
                 if matches!(&error, Error::Lost(why) if why == GONE_SILENT) {
-                    this.remembered().silent = Some(door.clone());
+                    this.remembered().silent = Some((door.clone(), Instant::now()));
                 }
                 this.demote(&door);
                 let _ = incoming.send(Err(error));

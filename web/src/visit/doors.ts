@@ -11,6 +11,8 @@ const SLEEP_MS = 2 * SILENCE_MS;
 /** A door that has not answered by then is still waited for, but the next is called too. */
 const HEAD_START_MS = 500;
 const WELCOME_WITHIN_MS = 6000;
+/** For so long a silent door is not waited for once another has refused. One that answers later than a full one gets its turn then. */
+const PASSED_OVER_MS = 15_000;
 const [PULSE_MS, RENEW_MS] = [5000, 60_000];
 /** A vanished door's visitors spread over so many of the nearest. */
 const SPREAD = 3;
@@ -131,8 +133,8 @@ export class Doors {
   at: Reached | null = null;
   /** Why no door has taken the visitor yet, or with `isFinal`, why none will. */
   trouble: { message: string; isFinal: boolean } | null = null;
-  /** The last door that was lost in use. */
-  lost: string | null = null;
+  /** The last door that fell silent in use, and when. */
+  silent: { url: string; at: number } | null = null;
 
   constructor(readonly options: Options) {}
 
@@ -188,8 +190,9 @@ class Line implements Socket {
   async connect(): Promise<void> {
     const { ticket, key } = this.doors.options;
     if (this.doors.trouble?.isFinal) return;
-    // A door that has refused may have room again long before the lost one has been waited for.
-    const passedOver = this.refusals.size > 0 ? this.doors.lost : null;
+    // A door that has refused may have room again long before the silent one has been waited for.
+    const { silent } = this.doors;
+    const passedOver = this.refusals.size > 0 && silent && Date.now() - silent.at < PASSED_OVER_MS ? silent.url : null;
     const untried = ticket.doors.filter((url) => !this.refusals.has(url) && url !== passedOver);
     let hasMovedOn = false;
     const at = await reach(untried, ({ world }) => {
@@ -260,7 +263,7 @@ class Line implements Socket {
   private giveUp(at: Reached): void {
     // Then its door is not at fault, and is still the nearest.
     if (!this.hasSlept()) {
-      this.doors.lost = at.url;
+      if (Date.now() - this.heardAt >= SILENCE_MS) this.doors.silent = { url: at.url, at: Date.now() };
       this.doors.demote(at.url);
     }
     this.doors.set(null);

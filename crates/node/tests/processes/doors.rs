@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::process::Stdio;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use api::Outcome;
@@ -68,7 +69,7 @@ async fn visitors_of_nearly_full_doors_lose_and_double_nothing_when_one_is_pause
     let mut said = Vec::new();
     for signal in [Signal::STOP, Signal::KILL] {
         let victim = door_of(&world, &visitors[0].0);
-        let talk = async |(number, (_, client)): (usize, &(Visit, Client))| {
+        let talk = async |(number, (visit, client)): (usize, &(Visit, Client))| {
             let mut lines = Vec::new();
             for line in 0..4 {
                 if (number, line) == (0, 1) {
@@ -78,7 +79,10 @@ async fn visitors_of_nearly_full_doors_lose_and_double_nothing_when_one_is_pause
                 match client.act_within(Duration::from_secs(60), Action::Say { text: text.clone() }).await {
                     Outcome::Saved { .. } => lines.push((text, 1)),
                     Outcome::Refused { .. } => lines.push((text, 0)),
-                    outcome => panic!("{text}: {outcome:?}"),
+                    outcome => {
+                        let next = visit.connect::<api::Driftmoor>().await.err();
+                        panic!("{text}: {outcome:?}. Of the doors {:?}, it now gets {next:?}", visit.doors())
+                    }
                 }
             }
             lines
@@ -127,6 +131,44 @@ async fn a_visitor_whom_the_next_door_refuses_does_not_wait_for_the_one_that_has
     let refusal =
         async || visit.connect::<api::Driftmoor>().await.err().filter(|it| it.to_string().contains("no room"));
     eventually("a round that ends with the refusal", refusal).await;
+}
+
+/// A proxy that keeps each call to the `far` door waiting for a second, once there is one.
+async fn detour(listener: TcpListener, far: Arc<OnceLock<SocketAddr>>) {
+    while let Ok((stream, _)) = listener.accept().await {
+        let far = far.clone();
+        tokio::spawn(async move {
+            let (mut stream, mut head) = (BufReader::new(stream), String::new());
+            while stream.read_line(&mut head).await.is_ok_and(|len| len > 2) {}
+            let door: SocketAddr = head.split(' ').nth(1)?.parse().ok()?;
+            if far.get() == Some(&door) {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            let mut onward = TcpStream::connect(door).await.ok()?;
+            stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.ok()?;
+            tokio::io::copy_bidirectional(&mut stream, &mut onward).await.ok()
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_visitor_goes_back_to_the_door_that_fell_silent_though_a_full_one_always_answers_sooner() {
+    let (world, invite) = world_with_doors(2, "1").await;
+    world.settled(0).await;
+    let (listener, far) = (TcpListener::bind((world.ip(9), 0)).await.unwrap(), Arc::new(OnceLock::new()));
+    let visit = Visit::new(Identity::from_secret([1; 32]), invite.clone(), "V1");
+    let visit = visit.through_proxy(listener.local_addr().unwrap());
+    tokio::spawn(detour(listener, far.clone()));
+    let client = eventually("a door with room", async || Client::visiting(visit.clone()).await.ok()).await;
+    let _other = eventually("the other door", async || visitor(&invite, 2).await.1.ok()).await;
+    within("a current scene", client.until(|scene| scene.stale.is_none())).await;
+
+    let door = door_of(&world, &visit);
+    far.set(address(&world, door)).unwrap();
+    kill_process(world.pid(door), Signal::STOP).unwrap();
+    within("the visitor to give its door up", client.until(|scene| scene.stale.is_some())).await;
+    kill_process(world.pid(door), Signal::CONT).unwrap();
+    save(&client, Action::Say { text: "after".into() }).await;
 }
 
 #[tokio::test]
