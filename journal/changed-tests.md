@@ -1381,3 +1381,38 @@ A second reader (a model) has read these changes, and two of the audit's. It ran
 | `repairs::a_peer_that_returns_in_a_backlog_…` | As strict: the same world, seed and bound. |
 | The scene `release` in `audit/overlapping/orders.py` | As strict where four in five of those who have played have updated. Below that it had demanded what the manual refuses. It now adds `--anyway` after a refusal, and still demands all that follows. Its count of friends is its own, and includes any who were expelled, so near the line it may excuse a wrong refusal. `audit/trials/patches.py` checks the refusal itself. |
 | `audit/overlap.py` | As strict. Peers that a stuck scene had set aside now stop playing before the last audit. Their actions are still judged, and the run is still recorded as stuck. |
+
+## The loosened tests, settled
+
+A second reader (a model, which had changed none of them) compared each with its form at `24302c33`, and ran the strict forms named here. The restored and new forms are that reader's own.
+
+| test | verdict |
+| --- | --- |
+| `repairs::a_cell_whose_play_fills_the_lines_…` | **Split into two exact expected failures,** with the same load and limits. It had failed before any voter was lost, and so showed nothing of 462. `…saves_each_line_within_three_seconds` is 631's: two lines of ten are. `…replaces_three_voters_soon_…` now always loses the voters, and must fail as "a player waits five seconds". A cell that is short of voters fails both. |
+| `repairs::so_does_one_whose_players_leave_nothing_…` | Restored already, and stricter: it passes at three rates, the old one among them. |
+| `missed_lines::so_does_a_crowd_in_whose_coordinators_home_…` (K76) | **Restored** to 300 ms. It takes 1,084. |
+| `missed_lines::…_while_nobody_uploads` (734) | The strict check still fails, and is that exact expected failure. Its four seeds take 305, 286, 286 and 393 ms, and the first is the old scene. |
+| `false_answers::a_player_who_is_sent_after_…` | **Restored** to seven cells, and passes. The seventh passes by timing: with three of five liars it is K62, whose expected failure stays. |
+| The swarm's `worlds_with_a_liar_…` | **Restored:** `FORKED_BY_A_FOLLOWER` is gone, and it passes. Seed 1700000023 had lost its excuse already. An alarm is accepted only beside a forged arrival on that peer's disk, in a cell of at most three voters. |
+| `requests::one_id_with_one_action_…` (K15) | Not restored. The old form still fails. But its two clients send the same bytes as one client that retries twice, so no peer can tell them apart, and [the promise](../docs/GUARANTEES.md) defines them as one request. |
+| The lab's `gate` tests | **Restored** to 10 s of settling, and pass. 724 has its own expected failure. |
+| `uplink::copying_takes_over_half_…` | **Restored:** the old bound, probes included, stands beside the newer two. It holds with no room: 13 of 1,345 datagrams wait, all of one probe. |
+| `short_cuts::the_sources_voters_send_…` | **Tightened,** with its sibling: both demand that a certificate was lost, and that the promises hold. |
+| `short_cuts::a_traveller_asks_for_the_view_…`, and three more | As strict: only the scene is repeated, and the crossing gets one try. No handover intervenes today, so all four run as they first did. The stale route that the repeat steps round is now an expected failure, `so_it_does_if_the_destination_has_changed_hands_…` (1470). It demands the old check after a forced change of hands. |
+| `transfers::a_destination_that_has_just_…` | As strict. A coordinator who has just taken over has committed nothing, which is not the story's premise. The old form passes too. |
+| `custodians::`, `forged_thaws::`, `unguarded::`, `laggards::` | As strict, by reading. Each needs one peer to coordinate throughout, or the old voters to be gone, and now sees to that first. No bound on an outcome is wider. |
+| `packets::events_that_have_gone_ahead_…` | As strict. A second copy adds 100 datagrams to some 420, and the bound is 490 where it was 510. A probe is no copy. The old form passes too, at 424. |
+| `crowds::a_relay_that_alters_…` | As strict, by reading. An altered append is no batch, and its alarm is right. Over 100 messages must still be altered. |
+| `crowds::the_tree_outlives_…` | As strict on strays, by reading: a request is forgotten only once an order has left the player under its parent, and `Starved` always counts. Its last checks, five seconds after the crash, still allow only the idlest relay to go. |
+| `misfits::visits_over_days_…`, `…set_back_by_five_minutes…`, `followers::`, `losses::` | **Looser, and not restored.** They tested a tracing of items, and rulings that a follower brings, and that code is gone by design: [one cut](successor-is-one-cut.md), and [rulings of one world](rulings-of-one-world.md). A successor keeps less than it did. Their replacements demand the exact cut, and that what stays behind is reported. |
+| `nat_pmp_gives_the_port_…` | **Restored:** the lease ends exactly 60 s after a moment between the request and its return. |
+| `a_log_needs_no_scrub_…` | Not loosened: it is new, and has all three cases on Linux. On Windows no test removes the open log. Not run under Wine. |
+
+## Waits that held at once
+
+No second reader yet. [The cause](bug-u13-marbles-peers-lose-each-other.md) is the same for all three.
+
+| test | change |
+| --- | --- |
+| Marbles' `a_bug_in_the_rules_ends_no_peer_…` | Peers come back on their old ports, each on a loopback address of its own. After each restart it waits for two partners that have been heard, where it waited for two remembered contacts. Its checks and its time limit are the same. `the_second_release_rolls_…` shares the start, and had the same race. `discovery::` has the friends who move. |
+| `losses::a_friends_damaged_log_…`, and the story of a pardon in `invitations::` | They waited for `contacts > 0` to show a meeting, and now wait for `partners_up > 0`. Stricter. |

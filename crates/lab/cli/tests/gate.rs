@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-const TINY: &str = "warmup = '3s'\nduration = '5s'\nsettle = '30s'\nchurn.median_session = 'never'\n\
+const TINY: &str = "warmup = '3s'\nduration = '5s'\nsettle = '10s'\nchurn.median_session = 'never'\n\
                     expect = { 'seen_ms.p50'.max = 300, 'join_ms.p99'.max = 1 }";
 const QUICK: &str = "a.peers.online = 10\nb.peers.online = 10\n";
 const SLOW: &str = "a.network.last_mile_ms = [150, 150]\n";

@@ -86,17 +86,11 @@ fn assert_all_pass(twist: Twist, large: u64, small: u64) {
     assert!(failures.is_empty(), "{failures:?}");
 }
 
-/// Known issue 534, which shows only with some timings.
-const FORKED_BY_A_FOLLOWER: u64 = LIARS + 9;
-
 /// That a few of the others stay broken is a known issue, which `needed_liars` shows.
 #[test]
 fn worlds_with_a_liar_keep_their_promises_and_recover_unless_it_lied_among_under_five() {
     let Findings { failures, misled, .. } = first_worlds(LIARS, 12, 30);
-    let is_known = |(seed, failure): (_, &Failure)| match failure {
-        Failure::NoRecovery(_) => misled.contains(seed),
-        other => *seed == FORKED_BY_A_FOLLOWER && other.name() == "diverged",
-    };
+    let is_known = |(seed, failure): (_, &Failure)| matches!(failure, Failure::NoRecovery(_)) && misled.contains(seed);
     assert!(failures.iter().all(is_known), "{failures:?}");
     assert!(misled.range(..SMALL_WORLDS).count() <= 6, "too few are judged in full: {misled:?}");
 }

@@ -79,6 +79,7 @@ fn copying_takes_over_half_the_uplink_and_leaves_the_router_nearly_empty() {
         let wait = crate::net::quantile(others.concat().iter().map(|it| it.2).collect(), 0.99);
         let share = net.nodes[0].share(ms(10_000));
         assert!((0.5..0.75).contains(&share) && wait < ms(10), "{share} of {kbit}, {wait:?}");
+        assert!(net.nodes[0].router_wait(0.99) < ms(10), "the probe at {kbit} is too long");
         assert!(probes.len() <= 1, "{} probes at {kbit}", probes.len());
     }
 }

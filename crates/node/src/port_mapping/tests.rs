@@ -53,9 +53,11 @@ fn speak_nat_pmp(router: Router, outside: [u8; 4], seconds: u8) -> Arc<Mutex<Nat
 async fn nat_pmp_gives_the_port_and_the_lease_that_the_router_chose() {
     let (router, _ssdp) = router();
     speak_nat_pmp(router, [203, 0, 113, 7], 60);
+    let asked = std::time::Instant::now();
     let lease = router.map(7470, None).await.unwrap();
     assert_eq!(lease.outside, "203.0.113.7:7471".parse().unwrap());
-    assert!((30..=60).contains(&lease.time_left().as_secs()));
+    let granted = lease.ends - Duration::from_secs(60);
+    assert!((asked..=std::time::Instant::now()).contains(&granted));
 }
 
 #[tokio::test]

@@ -72,9 +72,9 @@ fn finds_its_way_back_from(wrong: impl Fn(CellId) -> CellId, nth_voter: usize) -
 
 #[test]
 fn a_player_who_is_sent_after_its_avatar_to_the_wrong_cell_finds_its_way_back() {
-    let (sim, player, own, _) = at_play();
+    let (sim, player, ..) = at_play();
     let home = peer::genesis::home_of(sim.population().world(), sim.id(player));
-    for wrong in (0..8).map(CellId).filter(|cell| ![own, home].contains(cell)) {
+    for wrong in (0..8).map(CellId).filter(|&cell| cell != home) {
         assert!(finds_its_way_back_from(|_| wrong, 0), "from cell {wrong}");
     }
 }

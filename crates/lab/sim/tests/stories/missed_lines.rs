@@ -66,9 +66,8 @@ fn so_does_a_crowd_on_shared_lines_while_nobody_uploads() {
 #[test]
 #[should_panic(expected = "known issue K76")]
 fn so_does_a_crowd_in_whose_coordinators_home_somebody_uploads() {
-    let calm = figure(SHARED_LINE, CROWD, "bystander_seen_ms.p99");
     let upload =
         "[[event]]\nat = '15s'\nkind = 'upload'\nfor = '15s'\nwho = { of = 'coordinators', cell = 'crowd', count = 1 }";
     let ms = figure(SHARED_LINE, &format!("{CROWD}\n{upload}"), "bystander_seen_ms.p99");
-    assert!(ms <= calm.max(300.0), "known issue K76: {ms} ms");
+    assert!(ms <= 300.0, "known issue K76: {ms} ms");
 }

@@ -271,21 +271,34 @@ fn is_heard_within(sim: &mut Sim, seconds: u64, player: PeerNo) -> bool {
     is_heard
 }
 
-/// Known issue 631 may end it before it comes to 462.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_cell_whose_play_fills_the_lines_replaces_three_voters_soon_and_keeps_nobody_waiting() {
+/// Also returns a player who does not vote, and whether each of ten lines of that player's was saved within three seconds.
+fn with_play_that_fills_the_lines() -> (Sim, PeerNo, bool) {
     let mut sim = on_thin_uplinks(14, 400, 4.0);
     sim.judge();
-    let (coordinator, voters) = (sim.coordinator(SQUARE), sim.voters(SQUARE));
+    let voters = sim.voters(SQUARE);
+    assert!(voters.len() >= 9, "the scene is not set: only {voters:?} vote");
     let player = sim.all_but(&voters)[0];
-    assert!(voters.len() >= 9, "known issue 631: it is overrun, and has shed a voter that runs");
-    assert!((0..10).all(|_| is_heard_within(&mut sim, 3, player)), "known issue 631: it is overrun with no voter lost");
-    let lost = Vec::from_iter(voters.into_iter().filter(|it| Some(*it) != coordinator).take(3));
+    let heard = (0..10).filter(|_| is_heard_within(&mut sim, 3, player)).count();
+    (sim, player, heard == 10)
+}
+
+#[test]
+#[should_panic(expected = "known issue 631: it is overrun with no voter lost")]
+fn a_cell_whose_play_fills_the_lines_saves_each_line_within_three_seconds() {
+    let (.., is_prompt) = with_play_that_fills_the_lines();
+    assert!(is_prompt, "known issue 631: it is overrun with no voter lost");
+}
+
+#[test]
+#[should_panic(expected = "known issue 462: a player waits five seconds")]
+fn a_cell_whose_play_fills_the_lines_replaces_three_voters_soon_and_keeps_nobody_waiting() {
+    let (mut sim, player, _) = with_play_that_fills_the_lines();
+    let (coordinator, voters) = (sim.coordinator(SQUARE), sim.voters(SQUARE));
+    let lost = Vec::from_iter(voters.into_iter().filter(|&it| Some(it) != coordinator && it != player).take(3));
     lost.iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
     let began = sim.now();
     while sim.voters(SQUARE).iter().filter(|it| !lost.contains(it)).count() < 9 {
         assert!(is_heard_within(&mut sim, 5, player), "known issue 462: a player waits five seconds");
-        assert!(sim.now() - began < secs(120), "known issue 462: it takes over two minutes");
+        assert!(sim.now() - began < secs(120), "it takes over two minutes");
     }
 }

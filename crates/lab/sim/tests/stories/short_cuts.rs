@@ -1,6 +1,7 @@
 //! The short cuts of a crossing and of a join. Each story loses the messages of the long way, or watches for the short one.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -61,6 +62,23 @@ fn a_traveller_asks_for_the_view_without_being_assigned() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 1470: the source names the former coordinator")]
+fn so_it_does_if_the_destination_has_changed_hands_since_its_visit() {
+    let (mut sim, Journey { traveller, from, to, crossing, .. }, _) = back_from_the_destination();
+    let (former, sources) = (sim.coordinator(to).unwrap(), sim.coordinator(from));
+    assert!(former != traveller && Some(former) != sources, "the scene is not set");
+    sim.pause(former);
+    sim.within(10, "another coordinates", |sim| sim.coordinator(to).is_some_and(|it| it != former));
+    sim.resume(former);
+    sim.run_for(secs(2));
+    assert!(sim.coordinator(to).is_some_and(|it| it != former), "the scene is not set");
+    lose(&mut sim, "FeedTalk Assign", traveller);
+    sim.send(traveller, crossing);
+    let has_landed = sim.run_until(AT_ONCE, |sim| sim.cell_of(traveller) == Some(to));
+    assert!(has_landed, "known issue 1470: the source names the former coordinator");
+}
+
+#[test]
 fn a_traveller_who_has_just_been_there_departs_on_the_word_of_the_destinations_voters() {
     lands_at_once_without("CellMessage Reserved");
 }
@@ -74,17 +92,28 @@ fn but_not_if_most_of_their_disks_have_filled_up_since_their_last_write() {
     assert_eq!(sim.act(journey.traveller, journey.crossing.clone()), refused);
 }
 
-#[test]
-fn a_destination_takes_an_avatar_on_the_signatures_that_the_sources_voters_send_it() {
-    let (mut sim, Journey { traveller, to, crossing, .. }, _) = back_from_the_destination();
-    sim.run_for(secs(2));
-    sim.intercept(
-        |_, _, _, it| if peer::hostile::has_a_whole_certificate(&it.head) { Verdict::Drop } else { Verdict::Pass },
-    );
+fn lands_at_once_without_the_certificate(mut sim: Sim, Journey { traveller, to, crossing, .. }: Journey) {
+    let was_lost = Arc::new(AtomicBool::new(false));
+    let noted = was_lost.clone();
+    sim.intercept(move |_, _, _, packet| {
+        if !peer::hostile::has_a_whole_certificate(&packet.head) {
+            return Verdict::Pass;
+        }
+        noted.store(true, Ordering::Relaxed);
+        Verdict::Drop
+    });
     sim.send(traveller, crossing);
     assert!(sim.run_until(AT_ONCE, |sim| sim.cell_of(traveller) == Some(to)));
+    assert!(was_lost.load(Ordering::Relaxed), "the scene is not set: no certificate was lost");
     sim.intercept(|_, _, _, _| Verdict::Pass);
     sim.assert_promises_kept();
+}
+
+#[test]
+fn a_destination_takes_an_avatar_on_the_signatures_that_the_sources_voters_send_it() {
+    let (mut sim, journey, _) = back_from_the_destination();
+    sim.run_for(secs(2));
+    lands_at_once_without_the_certificate(sim, journey);
 }
 
 #[test]
@@ -111,12 +140,8 @@ fn the_destinations_voters_call_the_traveller_before_its_avatar_comes() {
 
 #[test]
 fn the_sources_voters_send_their_signatures_to_a_coordinator_that_they_have_not_called_ahead() {
-    let (mut sim, Journey { traveller, to, crossing, .. }) = first_journey();
-    sim.intercept(
-        |_, _, _, it| if peer::hostile::has_a_whole_certificate(&it.head) { Verdict::Drop } else { Verdict::Pass },
-    );
-    sim.send(traveller, crossing);
-    assert!(sim.run_until(AT_ONCE, |sim| sim.cell_of(traveller) == Some(to)));
+    let (sim, journey) = first_journey();
+    lands_at_once_without_the_certificate(sim, journey);
 }
 
 #[test]
