@@ -74,7 +74,11 @@ fn under_load<T: Send>(threads: usize, deadline: Instant, work: impl FnOnce() ->
     let is_done = AtomicBool::new(false);
     thread::scope(|scope| {
         for _ in 0..threads {
-            scope.spawn(|| while !is_done.load(Ordering::Relaxed) && Instant::now() < deadline {});
+            scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) && Instant::now() < deadline {
+                    std::hint::spin_loop()
+                }
+            });
         }
         let done = scope.spawn(work).join();
         is_done.store(true, Ordering::Relaxed);
