@@ -26,7 +26,7 @@ It costs about nine bytes in the log for each action of a visitor, and 1 to 3 KB
 
 Trust was decided when a door was first heard of, and stored. Now only who vouched for an address is kept, and trust is judged from today's order at each use. A guest's door thus loses its trust when the world reaches forty online, as the manual always said.
 
-The page's list follows its door's. At first the door's list simply replaced it, and a test of ours failed: a door that had not yet met a newer one made the page forget that. So for a visit's first ten seconds the page forgets only what the door names as distrusted.
+The page's list follows its door's. At first the door's list simply replaced it, and a test of ours failed: a door that had not yet met a newer one made the page forget that. Forgetting only those that it named as distrusted failed too, since a door that is known only by hearsay is not trusted yet. So for a visit's first ten seconds the page forgets only the doors of the expelled.
 
 ## What is left
 

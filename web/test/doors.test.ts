@@ -140,7 +140,7 @@ test("an unlocked phone is back at its door within two seconds", async () => {
 });
 
 test.each([
-  [{ distrusted: [B] }, [A]],
+  [{ expelled: [B] }, [A]],
   [{ is_complete: true }, [A]],
   [{}, [A, B]],
 ])("it forgets a door that has lost its trust, but not one that its own has yet to meet (%j)", async (news, doors) => {

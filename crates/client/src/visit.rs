@@ -309,9 +309,9 @@ impl Visit {
                 self.remembered().memory = kept.memory;
             }
             FromDoor::DoorCount { bytes } => return Ok(Some(ToDoor::DoorCount { bytes })),
-            FromDoor::DoorOthers { doors, distrusted, is_complete } => {
+            FromDoor::DoorOthers { doors, expelled, is_complete } => {
                 self.learn(&doors);
-                self.keep_only(|url| if is_complete { doors.contains(url) } else { !distrusted.contains(url) });
+                self.keep_only(|url| if is_complete { doors.contains(url) } else { !expelled.contains(url) });
             }
             FromDoor::DoorRefuses { why: DoorRefusal::Full | DoorRefusal::Closed, message } => {
                 return Err(Error::Lost(message));

@@ -53,12 +53,6 @@ impl Doorstep {
             |door: &&wire::Door| door.is_trusted || visitor.is_some_and(|it| it.passes_through(door.peer.id));
         self.doors.iter().filter(is_trusted).map(|door| door.url.to_string()).collect()
     }
-
-    /// All that it knows of, but these.
-    pub fn doors_other_than(&self, trusted: &[String]) -> Vec<String> {
-        let all = self.doors.iter().map(|door| &door.url).chain(&self.expelled);
-        all.map(ToString::to_string).filter(|url| !trusted.contains(url)).collect()
-    }
 }
 
 /// News of what carries the datagrams of one address in place of the peer's own socket: a WebSocket, or a punched hole.

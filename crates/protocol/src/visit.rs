@@ -37,9 +37,9 @@ pub enum FromDoor {
     DoorOthers {
         /// All that it would now trust with this visitor.
         doors: Vec<String>,
-        /// The page forgets these.
+        /// The page forgets these at once.
         #[serde(default)]
-        distrusted: Vec<String>,
+        expelled: Vec<String>,
         /// It has had the time to meet any door that the page knew, so the page forgets all that it does not name.
         #[serde(default)]
         is_complete: bool,

@@ -35,7 +35,7 @@ type FromDoor =
   | Welcome
   | { type: "door_refuses"; why: "full" | "closed" | "unfit" | "replaced"; message: string }
   | { type: "door_asks"; questions: [string, Question][] }
-  | { type: "door_others"; doors: string[]; distrusted?: string[]; is_complete?: boolean }
+  | { type: "door_others"; doors: string[]; expelled?: string[]; is_complete?: boolean }
   | { type: "door_memory"; memory: string; login?: number | null; has_used_invite?: boolean }
   | { type: "door_count"; bytes: number }
   | { type: "door_cut_off" }
@@ -358,7 +358,7 @@ class Line implements Socket {
       onChange();
       this.say({ type: "door_answers", answers });
     } else if (message.type === "door_others") {
-      ticket.doors = message.is_complete ? [] : ticket.doors.filter((url) => !message.distrusted?.includes(url));
+      ticket.doors = message.is_complete ? [] : ticket.doors.filter((url) => !message.expelled?.includes(url));
       this.doors.learn(at.url, message.doors);
       onChange();
     } else if (message.type === "door_memory") {

@@ -26,7 +26,7 @@ const PULSE: Duration = Duration::from_millis(500);
 const GIVEN_UP: Duration = Duration::from_secs(4);
 /// Between warnings that this door is cut off. At each, the page calls the other doors.
 const WARN_AGAIN: Duration = Duration::from_secs(3);
-/// A page may know of a door that opened a moment ago. This one has met it by then.
+/// A page may know of a door that opened a moment ago. This one has met it by then, and can judge it.
 const KNOWS_ALL_AFTER: Duration = Duration::from_secs(10);
 /// Datagrams in one turn, so that a flood at one port holds up no other visitor.
 const MAX_TURN: usize = 64;
@@ -257,7 +257,8 @@ impl Visitor {
         }
         let step = self.step.borrow_and_update();
         let doors = step.doors_for(Some(lineage));
-        let news = FromDoor::DoorOthers { distrusted: step.doors_other_than(&doors), doors, is_complete };
+        let expelled = step.expelled.iter().map(ToString::to_string).filter(|url| !doors.contains(url)).collect();
+        let news = FromDoor::DoorOthers { doors, expelled, is_complete };
         (self.doors.replace(news.clone()).as_ref() != Some(&news)).then_some(news)
     }
 }

@@ -60,6 +60,7 @@ pub(crate) use self::word::{Code, CodedWord, JointWord, KeyTag, Listener, Said, 
 pub(crate) use crate::cell::{BanPage, Expulsion, KeyPrefix, Ruling};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "one is read or written at a time, and boxed if it must wait")]
 pub(crate) enum Message {
     Overlay(overlay::Message<Hint>),
     Group(CellId, group::Message),
