@@ -6,7 +6,8 @@ import { Key } from "../src/visit/key";
 
 const WORLD = "00".repeat(32);
 const [A, B, C] = ["http://a", "http://b", "http://c"];
-const states = new Map<string, "open" | "full" | "silent">();
+const states = new Map<string, "open" | "far" | "full" | "silent">();
+const sockets: Socket[] = [];
 /** Of the last visit that a door has taken. */
 let current: { socket: Socket; visit: Record<string, unknown> };
 /** All that the page has passed on to its client, and said to its doors. */
@@ -14,11 +15,13 @@ const [heard, said]: [string[], { type: string }[]] = [[], []];
 
 class Socket {
   onmessage: ((event: { data: string }) => void) | null = null;
+  onclose: (() => void) | null = null;
   private readonly url: string;
   private pulse?: ReturnType<typeof setInterval>;
 
   constructor(url: string) {
     this.url = url.replace(/^ws/, "http").replace("/door/visit", "");
+    sockets.push(this);
     this.say({ type: "door_welcome", world: WORLD, key: WORLD, doors: [...states.keys()] });
   }
 
@@ -37,7 +40,8 @@ class Socket {
 
   say(message: object | string): void {
     const data = typeof message === "string" ? message : JSON.stringify(message);
-    setTimeout(() => states.get(this.url) !== "silent" && this.onmessage?.({ data }), 20);
+    const ms = states.get(this.url) === "far" ? 800 : 20;
+    setTimeout(() => states.get(this.url) !== "silent" && this.onmessage?.({ data }), ms);
   }
 }
 
@@ -108,6 +112,25 @@ test.each(LUCK)("it goes back to the door that it lost, if that returns and the 
   expect(entered).toEqual([A, A]);
 });
 
+test.each(LUCK)("so it does if that door is always slower to answer than a full one (%f)", async (lot) => {
+  vi.spyOn(Math, "random").mockReturnValue(lot);
+  const entered = await visitor([A, B]);
+  states.set(A, "silent").set(B, "full");
+  await vi.advanceTimersByTimeAsync(5000);
+  states.set(A, "far");
+  await vi.advanceTimersByTimeAsync(20_000);
+  expect(entered).toEqual([A, A]);
+});
+
+test.each(LUCK)("if its connection to such a door only dropped, it is back within five seconds (%f)", async (lot) => {
+  vi.spyOn(Math, "random").mockReturnValue(lot);
+  const entered = await visitor([A, B]);
+  states.set(A, "far").set(B, "full");
+  sockets.at(-1)!.onclose?.();
+  await vi.advanceTimersByTimeAsync(5000);
+  expect(entered).toEqual([A, A]);
+});
+
 test("an unlocked phone is back at its door within two seconds", async () => {
   const entered = await visitor([A, B]);
   vi.setSystemTime(Date.now() + 60_000);
@@ -117,7 +140,7 @@ test("an unlocked phone is back at its door within two seconds", async () => {
 });
 
 test.each([
-  [{ distrusted: [B] }, [A]],
+  [{ expelled: [B] }, [A]],
   [{ is_complete: true }, [A]],
   [{}, [A, B]],
 ])("it forgets a door that has lost its trust, but not one that its own has yet to meet (%j)", async (news, doors) => {
