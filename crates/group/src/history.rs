@@ -28,6 +28,8 @@ pub struct EpochHistory(pub(crate) Bytes);
 impl EpochHistory {
     /// Five bytes of an index, and a brief.
     const LINE: usize = 9;
+    /// In place of a brief, it stands for all epochs up to the next line.
+    const LEFT_OUT: [u8; 4] = [0; 4];
     /// Five years of an election every half hour.
     const MAX_LINES: usize = 100_000;
     pub(crate) const MAX_BYTES: usize = Self::MAX_LINES * Self::LINE;
@@ -59,7 +61,28 @@ impl EpochHistory {
 
     /// Whether they show that the entry at `index` was of the epoch that had this opening.
     pub fn confirm(&self, index: Index, opening: LogHash) -> bool {
-        self.line_of(index).is_some_and(|line| line[5..] == opening.brief())
+        self.judge(index, opening) == Some(true)
+    }
+
+    /// The same, but `None` if they no longer show which epoch that was.
+    pub fn judge(&self, index: Index, opening: LogHash) -> Option<bool> {
+        let brief = &self.line_of(index)?[5..];
+        (brief != Self::LEFT_OUT).then(|| brief == opening.brief())
+    }
+
+    /// Only the epochs of these entries. Where each ended stays too.
+    pub fn only_of(&self, entries: &[Index]) -> Self {
+        let wanted = Vec::from_iter(entries.iter().filter_map(|&index| self.line_of(index)));
+        let (mut kept, mut is_open) = (Vec::new(), false);
+        for line in self.0.as_chunks::<{ Self::LINE }>().0 {
+            let is_wanted = wanted.contains(&line);
+            if is_wanted || is_open {
+                kept.extend(&line[..5]);
+                kept.extend(if is_wanted { &line[5..] } else { &Self::LEFT_OUT });
+            }
+            is_open = is_wanted;
+        }
+        Self(kept.into())
     }
 
     fn line_of(&self, index: Index) -> Option<&[u8; Self::LINE]> {

@@ -18,9 +18,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use wire::{Admission, Contact, Hash, Identity, Invite, PeerId, Planted, ProviderTable, RulesId, World};
 
 pub use self::hosting::Hosting;
-use crate::backup::archive::Schedule;
 use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
+use crate::backup::restoring::{self, Births};
+use crate::backup::schedule::Schedule;
 use crate::carrier::Carriers;
 use crate::clock::Clock;
 use crate::event_loop::EventLoop;
@@ -184,6 +185,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     })?;
 
     let replicas = crate::backup::copies::replicas_at_start(&contents.records);
+    let is_resting = restoring::is_resting(folder.path(), &contents.records);
     let mut clock = Clock::start();
     let now = clock.now();
     let boot = Boot {
@@ -244,9 +246,8 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     Keeping { game: app.game, world, folder: folder.clone(), address: address.clone(), copies, mail: mail.clone() }
         .start(replicas)?;
     let offer = crate::backup::offer::start(app.game, folder.path().to_owned(), mail.clone())?;
-    let restoring =
-        crate::backup::restoring::start(app.game, folder.path().to_owned(), options.restore_from, mail.clone())?;
-    crate::backup::archive::forget_failure(folder.path());
+    let moved = options.restore_from;
+    let restoring = Births { game: app.game, folder: folder.clone(), moved, is_resting, mail: mail.clone() }.start()?;
     if let Some(to) = options.backup_to.filter(|_| !is_visit) {
         let schedule = Schedule::new(app.game, folder.path(), &world, address.clone(), &to);
         schedule.with(options.backup_every.map(Into::into), options.backup_keep).start(mail.clone())?;
@@ -272,10 +273,14 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     });
     let event_loop =
         EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer, restoring).with_carriers(carriers);
-    tokio::select! {
+    let ended = tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
         ended = out_of_time => ended.map_err(Into::into),
+    };
+    if is_resting && !is_visit {
+        restoring::warn_of_the_unborn(dir);
     }
+    ended
 }
 
 /// A name that is out of date or cannot be resolved does no lasting harm, since other peers say where they see this one.

@@ -93,6 +93,12 @@ async fn check_move(dir: &Path) -> Result<()> {
     let status = async { crate::Client::in_folder(dir).await.ok()?.status().await.ok() }.await;
     // A key must be had from a folder whose log is beyond reading.
     let records = store::read_whole(dir).map(|records| Vec::from_iter(records.0)).unwrap_or_default();
+    ensure!(
+        !crate::backup::restoring::is_resting(dir, &records) || peer::stored::is_only_copy(&records),
+        "some of the world's cells have yet to be born from the backup that this folder has founded it on, and no other folder \
+         can do that. Run this peer with friends until `status` no longer names the backup. {}",
+        Reader::of(dir).either("If you only want a copy of the key, add --anyway", "")
+    );
     let note = if status.as_ref().is_some_and(has_company) {
         QUIT_FIRST
     } else if peer::stored::is_only_copy(&records) {

@@ -60,7 +60,7 @@ enum Miss {
 pub enum Scope {
     /// Each with its whole list of elections.
     Images,
-    /// With their chunks. The lists of elections are left out, since they grow for years.
+    /// With their chunks. The lists of elections are cut down to what earlier backups need, since they grow for years.
     Everything,
 }
 
@@ -391,7 +391,7 @@ impl Collector {
         let Some(shown) = self.round.shown.remove(&cell) else { return Ok(()) };
         let ShownImage { image, now, openings, mut epoch_history, .. } = *shown;
         if self.scope == Scope::Everything {
-            epoch_history = Default::default();
+            epoch_history = epoch_history.only_of(&shelf.earlier_ends(cell));
         }
         let record = ImageRecord { image, now, openings, epoch_history };
         let snapshot = record.snapshot(cell, self.round.collection.cut, &pieces.concat());
@@ -433,9 +433,11 @@ impl Collector {
 
     fn on_log(&mut self, cell: CellId, log: Option<Snapshot>) {
         let is_sound = |log: &Snapshot| log.cell == cell && Survey::of(self.game, self.world, [log]).is_ok();
-        let Some(log) = log.filter(is_sound) else { return };
+        let readable = log.as_ref().and_then(|it| it.up_to_a_panic(self.game, &self.world));
+        let is_whole = readable.is_none();
+        let Some(log) = readable.or(log).filter(is_sound) else { return };
         let Round { missed, led, collection: Collection { copies, .. }, .. } = &mut self.round;
-        if !led.contains(&cell) {
+        if is_whole && !led.contains(&cell) {
             missed.insert(cell, Miss::Frozen);
         }
         if !copies.contains(&log) {

@@ -127,6 +127,12 @@ pub enum Input {
     GamePanicked(game::guard::Fault),
     /// The answer to [`Effect::Restore`].
     CellRestored(Box<RestoredCell>),
+    /// All the cells that can be born from the backup on which this folder has founded its world.
+    BackupOpened(std::collections::BTreeSet<CellId>),
+    /// In a sentence, why such cells cannot be read just now.
+    BirthsWait(Option<String>),
+    /// In a sentence, why the last backup that the shell has made by itself has failed.
+    BackupFailed(Option<String>),
     ClientCame(ClientId),
     Request(ClientId, protocol::Request),
     ClientLeft(ClientId),

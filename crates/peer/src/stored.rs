@@ -38,6 +38,13 @@ pub fn cells_that_depend_on(records: &[(Key, Bytes)]) -> usize {
     if is_only_copy(records) { 0 } else { seats.filter(is_needed).count() }
 }
 
+/// How many cells of the backup that a folder's world was founded on have yet to be born. `None` if the log has no such record.
+pub fn dormant_cells(records: &[(Key, Bytes)]) -> Option<usize> {
+    let listed = Record::Dormant.each_in(records).map(crate::host::read_dormant_record).next()?;
+    let hosted = std::collections::BTreeSet::from_iter(groups(records).map(|(_, it)| it.cell));
+    Some(listed.iter().filter(|it| !hosted.contains(it)).count())
+}
+
 /// Whether a folder has a world that it has shared with nobody.
 pub fn is_only_copy(records: &[(Key, Bytes)]) -> bool {
     let friends = records.iter().find(|(key, _)| *key == friends_key());

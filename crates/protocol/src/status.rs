@@ -89,6 +89,12 @@ pub struct Status {
     /// In a successor that this peer has founded: the cells of its backup that have yet to have a whole group.
     #[serde(default)]
     pub on_backup: u32,
+    /// In a sentence, why some of those cannot be born just now.
+    #[serde(default)]
+    pub births_wait: Option<String>,
+    /// In a sentence, why the last backup that this peer has made by itself has failed.
+    #[serde(default)]
+    pub backup_failure: Option<String>,
     /// What the other members of a small world run. In a large one, only those who cannot talk to this peer.
     #[serde(default)]
     pub friends: Vec<FriendsRelease>,

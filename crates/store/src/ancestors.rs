@@ -87,8 +87,11 @@ pub fn has_left(folder: &Path, world: &World) -> bool {
 
 /// The id of the world from which the folder came to this one.
 pub fn last_left(folder: &Path, world: &World) -> Option<Hash> {
-    let list = fs::read_to_string(folder.join(LEFT_FILE)).ok()?;
-    list.lines().filter_map(|id| id.parse().ok()).rfind(|id| *id != world.id())
+    left_worlds(folder).into_iter().rfind(|id| *id != world.id())
+}
+
+pub(crate) fn left_worlds(folder: &Path) -> Vec<Hash> {
+    fs::read_to_string(folder.join(LEFT_FILE)).unwrap_or_default().lines().filter_map(|id| id.parse().ok()).collect()
 }
 
 /// Where the folder keeps a world as it last left it.

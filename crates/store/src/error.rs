@@ -28,7 +28,7 @@ pub enum Error {
     WouldReplace(PathBuf),
     #[error("{} is a name that a peer uses in its data folder. Keep backups in another folder", .0.display())]
     InDataFolder(PathBuf),
-    #[error("{} is a backup by another release, so it was not replaced. Choose another name", .0.display())]
+    #[error("{} is a backup by another release, which this one cannot read, so it was not replaced. Choose another name", .0.display())]
     OthersBackup(PathBuf),
     #[error("another backup was saved in {} meanwhile, so it was not replaced. Try again", .0.display())]
     Overtaken(PathBuf),
@@ -42,6 +42,8 @@ pub enum Error {
     OthersArchive(PathBuf),
     #[error("{} has no finished backup. Nothing was changed. `driftmoor backup` goes on with one that was interrupted", .0.display())]
     Unfinished(PathBuf),
+    #[error("{} is missing, or cannot be read just now", .0.display())]
+    BackupIsAway(PathBuf),
     #[error(transparent)]
     Unreadable(#[from] peer::backup::UnreadableCell),
     #[error("cannot use {}: {cause}", path.display())]

@@ -28,8 +28,17 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<File> {
 
 /// Gives `path` all of these contents or leaves it alone. The new name is durable after [`sync_dir`].
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_by(File::sync_data, path, bytes)
+}
+
+/// The same, on a disk that may be a network share.
+pub fn replace_in_backup(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_by(os::sync_backup, path, bytes)
+}
+
+fn replace_by(sync: fn(&File) -> io::Result<()>, path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension(DRAFT);
-    let replaced = write(&draft, bytes).and_then(|file| file.sync_data()).and_then(|()| os::rename(&draft, path));
+    let replaced = write(&draft, bytes).and_then(|file| sync(&file)).and_then(|()| os::rename(&draft, path));
     if replaced.is_err() {
         let _ = fs::remove_file(&draft);
     }

@@ -115,10 +115,12 @@ impl Folder {
         self.save(FOUNDING_FILE, &files::redundant(profile))
     }
 
-    /// Removes the log of a founding that was never finished. Nothing in it has been acknowledged.
+    /// Removes the cells of a founding that was never finished. Nothing in them has been acknowledged.
     pub fn clear_unfinished_founding(&self) -> Result<(), Error> {
         if self.path.join(FOUNDING_FILE).exists() && !self.path.join(PROFILE_FILE).exists() {
-            for path in [LOG_FILE, FOUNDING_FILE].map(|name| self.path.join(name)) {
+            let copies = self.path.join(COPIES_DIR);
+            files::if_found(fs::remove_dir_all(&copies)).at(&copies)?;
+            for path in [LOG_FILE, crate::RESTORING_FILE, FOUNDING_FILE].map(|name| self.path.join(name)) {
                 files::if_found(fs::remove_file(&path)).and_then(|_| files::sync_dir(&self.path)).at(&path)?;
             }
         }

@@ -8,6 +8,7 @@
 //! | `invite.new` | an invite that has yet to admit this peer, or be refused | ignored |
 //! | `log` | every record ([`Log`]) | written again by a running peer; else set aside as `log.damaged`, whose chunks stay; the peer starts with no replicas |
 //! | `lineage` | in a successor, a spare of the peer's lineage and first contacts | made again |
+//! | `restoring` | in a successor's first folder, the backup from which its dormant cells are born ([`Restoring`]) | mended from its own copies |
 //! | `damaged/` | any damaged log that was set aside before that one | |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | set aside as `HASH.damaged` when it is read, and fetched again |
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
@@ -45,7 +46,7 @@ mod records;
 mod seed;
 
 pub use ancestors::{has_left, kept_world, last_left};
-pub use archive::{Archive, Dated, Filling, Manifest, Restoring};
+pub use archive::{Archive, Catalog, Choice, Cradle, Dated, Filling, Manifest, PassedOver, Restoring};
 pub use backup::{Damage, Draft, Source};
 pub use chunks::Chunks;
 pub use copies::Copies;

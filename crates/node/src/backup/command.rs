@@ -7,17 +7,19 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use game::Game;
-use peer::backup::{Losses, MAX_COPIED_CELLS, Restoration, Survey};
-use store::{Archive, Dated, Source};
+use peer::backup::{Losses, MAX_COPIED_CELLS, Restoration, Survey, UnreadableCell};
+use peer::succession::order_in;
+use store::{Archive, Choice, Dated, Source};
 
 use super::progress::Meter;
+use super::sources::{check_rules, describe_halted, stop_at_panics};
 use super::{archive, save, some_of};
 use crate::Client;
 use crate::words::output::print;
 use crate::words::text::{Sheet, bytes, wrap};
 
 /// A world of more is not saved in one file, which could not be resumed, and would be written anew each time.
-const MAX_FILE: u64 = 1 << 30;
+pub(super) const MAX_FILE: u64 = 1 << 30;
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -38,6 +40,20 @@ pub struct Backup {
 
 impl Backup {
     pub async fn run(self, game: &'static dyn Game, dir: &Path) -> Result<ExitCode> {
+        let ended = crate::reports::waiting::blame_age(dir, self.carry_out(game, dir).await).await;
+        let is_unreadable = |it: &anyhow::Error| {
+            it.is::<UnreadableCell>() || matches!(it.downcast_ref(), Some(store::Error::Unreadable(_)))
+        };
+        // A stopped peer cannot say that it is too old, but its folder has the order.
+        if ended.as_ref().is_err_and(is_unreadable)
+            && let Ok(folder) = Source::salvage(dir, game)
+        {
+            check_rules(game, order_in(&folder.world, &folder.own_records).as_ref())?;
+        }
+        ended
+    }
+
+    async fn carry_out(self, game: &'static dyn Game, dir: &Path) -> Result<ExitCode> {
         let (sheet, is_whole) = if self.check {
             check(game, &self.path)?
         } else if !self.one_file && self.is_for_a_folder(dir).await {
@@ -45,7 +61,7 @@ impl Backup {
             let advice =
                 "a folder of backups is made through a running peer. Start it, or name a file, for what it last saw";
             let (client, mut meter) = (Client::in_folder(dir).await.context(advice)?, Meter::start());
-            let kept = Archive::list(&Archive::place_of(&self.path, &profile.world))
+            let kept = Archive::list(&Archive::place_of(&self.path, dir, &profile.world))
                 .iter()
                 .filter(|it| Archive::is_whole(it) && !Archive::is_pinned(it))
                 .count();
@@ -92,7 +108,8 @@ fn check(game: &'static dyn Game, path: &Path) -> Result<(Sheet, bool)> {
     let mut sheet = Sheet::default();
     if !Archive::is_at(path) {
         ensure!(!path.is_dir(), "{} is no folder of backups. `driftmoor doctor` checks a data folder", path.display());
-        let source = Source::open(path, game)?;
+        let mut source = Source::open(path, game)?;
+        describe_halted(&stop_at_panics(game, &mut source).iter().map(|it| it.cell).collect(), &mut sheet);
         let survey = Survey::of_fitting(game, source.world, &source.snapshots)?;
         let new = survey.refound(source.world.succeeded_by([0; 32]), |hash| matches!(source.chunk(hash), Ok(Some(_))));
         let size = format!("{} cells and {} avatars", new.cells(), new.avatars.len());
@@ -100,10 +117,16 @@ fn check(game: &'static dyn Game, path: &Path) -> Result<(Sheet, bool)> {
         super::refound::describe(&new.losses, new.set_back_by, &mut sheet);
         return Ok((sheet, !new.is_partial && new.losses.missing_chunks.is_empty()));
     }
-    let (chosen, mut verdicts) = (Archive::choose(path)?, BTreeMap::new());
+    let Choice { path: chosen, passed_over } = match Choice::of(path, None) {
+        Err(store::Error::DamagedSource(path)) => Choice { path, passed_over: Vec::new() },
+        choice => choice?,
+    };
+    // Each world's backups have chunks of their own.
+    let mut verdicts = BTreeMap::<_, BTreeMap<_, _>>::new();
     let mut is_sound = Archive::is_whole(&chosen);
-    for backup in if path.is_dir() { Archive::list(&Archive::latest_in(path)) } else { vec![chosen] } {
-        match check_dated(game, &backup, &mut verdicts, &mut sheet) {
+    let all = Archive::generations(path).flat_map(|it| Archive::list(&it));
+    for backup in if path.is_dir() { all.collect() } else { vec![chosen] } {
+        match check_dated(game, &backup, verdicts.entry(backup.with_file_name("")).or_default(), &mut sheet) {
             Ok(has_all_chunks) => is_sound &= has_all_chunks,
             Err(error) => {
                 sheet.section("Damaged", wrap(&format!("{}: {error}", backup.display())));
@@ -111,6 +134,7 @@ fn check(game: &'static dyn Game, path: &Path) -> Result<(Sheet, bool)> {
             }
         }
     }
+    sheet.section("Note", super::sources::describe(&passed_over).iter().flat_map(|it| wrap(it)));
     Ok((sheet, is_sound))
 }
 

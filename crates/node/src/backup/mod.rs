@@ -15,6 +15,8 @@ pub mod refound;
 pub mod restoring;
 mod running;
 mod save;
+pub mod schedule;
+pub mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

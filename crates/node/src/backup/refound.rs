@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use game::Game;
 use peer::Key;
-use peer::backup::{InboxCopy, Losses, MAX_COPIED_CELLS, NewWorld, Restoration, Snapshot, Survey, Terms};
+use peer::backup::{InboxCopy, Losses, NewWorld, Restoration, Snapshot, Survey, Terms};
 use peer::succession::{Inheritance, age_of, clocks_of, order_in};
-use store::{Archive, Chunks, Damage, Dated, Marks, Profile, Restoring, Seed, Source};
-use wire::{Admission, Bytes, Contact, Hash, Identity, Order, PeerId, ProviderTable, Secrets, World};
+use store::{Archive, Chunks, Damage, Marks, Profile, Restoring, Seed, Source};
+use wire::{Admission, Bytes, CellId, Contact, Hash, Identity, Order, PeerId, ProviderTable, Secrets, World};
 
 use super::collect::Collected;
 use super::some_of;
+use super::sources::{self, Sources, check_rules, describe_halted, foundation};
 use crate::random;
 use crate::words::text::{Sheet, ago, plain, wrap};
 
@@ -34,7 +35,7 @@ const NO_SANDBOX: &str =
 const INVITE: &str = "Each needs a new invite, and keeps their avatar by joining with it in their old folder.";
 
 /// The labels of those parts of a report that tell of a loss.
-const LOSSES: [&str; 7] = ["Missing", "Set back", "Outdated", "Forked", "Doubled", "Damaged", "PARTIAL"];
+const LOSSES: [&str; 8] = ["Missing", "Set back", "Outdated", "Forked", "Doubled", "Damaged", "PARTIAL", "Not used"];
 /// A cut that lies further back than both of these is a greater loss than a founder expects.
 const LONG_SET_BACK: (Duration, u64) = (Duration::from_secs(3600), 1000);
 
@@ -73,7 +74,7 @@ pub enum Members<'a> {
 /// A new world, and where its chunks are.
 pub struct Refounding {
     new: NewWorld,
-    sources: Vec<Source>,
+    sources: Sources,
     /// With the first source, which stays in the same folder.
     shares_chunks: bool,
     pub providers: Option<ProviderTable>,
@@ -91,53 +92,27 @@ pub struct Refounding {
     is_rehearsal: bool,
 }
 
-/// Whether it is too large to be compared with other copies, which would hardly move its cut on.
-fn stands_alone(Dated { manifest, .. }: &Dated) -> bool {
-    let most =
-        if manifest.collection.avatars() > super::copies::MAX_AVATARS { MAX_MERGED_CELLS } else { MAX_COPIED_CELLS };
-    manifest.collection.tips().len() > most
-}
-
-/// Reads and checks everything, but the chunks of folders. A source is left [`dated`](Source::dated) if it is to stand alone.
-pub fn read_sources(game: &'static dyn Game, paths: &[PathBuf], leeway: Leeway) -> Result<Vec<Source>> {
-    let mut sources = Vec::<Source>::new();
-    for path in paths {
-        let mut source = Source::salvage(path, game)?;
-        if !leeway.backup_only && !source.dated.as_ref().is_some_and(stands_alone) {
-            source.load_images().with_context(|| format!("{} is damaged", path.display()))?;
-        }
-        source.add_kept_images(game);
-        let (path, first) = (path.display(), paths[0].display());
-        let is_alike = sources.first().is_none_or(|first| first.world == source.world);
-        ensure!(is_alike, "{path} is of another world than {first}, and worlds never mix. Nothing was changed");
-        Survey::of(game, source.world, &source.snapshots).with_context(|| format!("{path} is damaged"))?;
-        sources.push(source);
-    }
-    let has_one = sources.iter().any(|it| it.dated.is_some());
-    ensure!(has_one || !leeway.backup_only, "--backup-only needs a folder of dated backups. Nothing was changed");
-    Ok(sources)
-}
-
-/// The latest backup that stands alone.
-fn foundation(sources: &[Source]) -> Option<&Dated> {
-    sources.iter().filter_map(|it| it.dated.as_ref()).max_by_key(|it| it.manifest.date)
-}
-
-fn check_rules(game: &dyn Game, order: Option<&Order>) -> Result<()> {
-    if let Some(Err(cause)) = order.map(|order| game.opens(order.rules())) {
-        bail!("that world's last order needs another release: {cause}. Nothing was changed");
-    }
-    Ok(())
-}
-
 /// `order` is the latest that the sources' records have.
-fn new_world(game: &'static dyn Game, sources: &[Source], order: Option<Order>, leeway: Leeway) -> Result<NewWorld> {
+fn new_world(
+    game: &'static dyn Game,
+    sources: &[Source],
+    order: Option<Order>,
+    inbox: Option<CellId>,
+    leeway: Leeway,
+) -> Result<NewWorld> {
     let old = sources[0].world;
     if let Some(dated) = foundation(sources) {
         let restoration = Restoration::of(game, old, &dated.manifest.collection, dated);
         let order = restoration.order(order);
         check_rules(game, order.as_ref())?;
-        return Ok(restoration.found(old.succeeded_by(random()), order)?);
+        let mut new = restoration.found(old.succeeded_by(random()), order, inbox)?;
+        // To read all of a large one would take hours.
+        for (cell, hash) in dated.bad_chunks(dated.manifest.bytes <= super::command::MAX_FILE)? {
+            if find(sources, hash)?.is_none() && new.lacking.insert((cell, hash)) {
+                *new.losses.missing_chunks.entry(cell).or_default() += 1;
+            }
+        }
+        return Ok(new);
     }
     let snapshots: Vec<_> = sources.iter().flat_map(|source| &source.snapshots).collect();
     ensure!(!snapshots.is_empty(), "these hold no copy of any cell. Add the backups or folders of other friends");
@@ -176,18 +151,20 @@ fn unwritable(folder: &Path) -> String {
 
 impl Refounding {
     /// Writes nothing.
-    pub fn of(game: &'static dyn Game, sources: Vec<Source>, members: Members, leeway: Leeway) -> Result<Self> {
+    pub fn of(game: &'static dyn Game, read: Sources, members: Members, leeway: Leeway) -> Result<Self> {
+        let sources = &read.all;
         let snapshots: Vec<_> = sources.iter().flat_map(|source| &source.snapshots).collect();
         let (old, date) = (sources[0].world, UNIX_EPOCH.elapsed().unwrap_or_default());
         let records = Vec::from_iter(sources.iter().flat_map(|it| it.own_records.clone()));
-        let mut new = new_world(game, &sources, order_in(&old, &records), leeway)?;
-        let age = foundation(&sources).map(|it| date.saturating_sub(it.manifest.date));
+        let inbox = if let Members::Kept(_, _, inheritance, _) = &members { inheritance.inbox_cell() } else { None };
+        let mut new = new_world(game, sources, order_in(&old, &records), inbox, leeway)?;
+        let age = foundation(sources).map(|it| date.saturating_sub(it.manifest.date));
         let (age, clocks) = (age.or_else(|| age_of(&new, &records, date)), clocks_of(&new, &records, date));
         let mut has_inbox = false;
         let (inherited, providers) = match members {
             Members::Kept(founder, name, inheritance, mut inboxes) => {
                 ensure!(!inheritance.is_out(), SHUT_OUT);
-                if let Some(cell) = inheritance.inbox_cell() {
+                if let Some(cell) = inbox {
                     inboxes.extend(InboxCopy::of(game, &old, cell, snapshots.iter().copied()));
                     has_inbox = new.keep_inbox(cell, &inboxes, &snapshots);
                 }
@@ -204,7 +181,7 @@ impl Refounding {
         };
         Ok(Self {
             new,
-            sources,
+            sources: read,
             shares_chunks: false,
             providers,
             inherited,
@@ -220,12 +197,17 @@ impl Refounding {
     /// In sentences, what its founder must agree to first. `named` are the backups and folders that were given.
     pub fn objection(&self, named: &[PathBuf], leeway: Leeway) -> Option<String> {
         let NewWorld { losses, set_back_by, is_partial, .. } = &self.new;
-        let why = if leeway.partial || leeway.newest {
+        let left_out = self.sources.left_out_of(&self.new, named);
+        let why = if leeway.partial {
+            return None;
+        } else if let Some(why) = &left_out {
+            why
+        } else if leeway.newest {
             return None;
         } else if *set_back_by > LONG_SET_BACK.0 && losses.set_back_cells.values().sum::<u64>() > LONG_SET_BACK.1 {
             "the last copies that fit together are much older than the newest. --newest would keep those, and empty the \
              cells that are behind."
-        } else if self.sources.iter().any(|it| it.is_partial) {
+        } else if self.sources.all.iter().any(|it| it.is_partial) {
             "that backup was not whole when it was made."
         } else if *is_partial && named.iter().any(|it| it.is_file() || Archive::is_at(it)) {
             "these copies are not a whole world."
@@ -236,10 +218,6 @@ impl Refounding {
         Some(format!(
             "nothing was changed, since {why} {lacks} More friends' folders or a whole backup may have the rest."
         ))
-    }
-
-    pub fn missing_cells(&self) -> usize {
-        self.new.losses.missing_cells.len()
     }
 
     /// For a world that no friend is to join.
@@ -268,7 +246,7 @@ impl Refounding {
 
     /// The first source is the founder's folder, whose old world is now at `path`.
     pub fn succeeds(&mut self, path: &Path) {
-        self.sources[0].has_moved_to(path);
+        self.sources.all[0].has_moved_to(path);
         self.shares_chunks = true;
     }
 
@@ -277,7 +255,7 @@ impl Refounding {
         let (records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&[]));
         let mut needed = records.iter().map(|(_, value)| value.len() as u64).sum();
         for chunk in chunks {
-            needed += self.sources[0].chunk(chunk.hash)?.map_or(peer::Limits::on_disk(chunk.len.into()), |_| 0);
+            needed += self.sources.all[0].chunk(chunk.hash)?.map_or(peer::Limits::on_disk(chunk.len.into()), |_| 0);
         }
         Ok(needed)
     }
@@ -297,22 +275,20 @@ impl Refounding {
         let (mut records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&random::<32>()));
         let (store, unwritable) = (Chunks::of(folder), || unwritable(folder));
         store.create_dir().with_context(unwritable)?;
-        let mut damaged = 0;
         for chunk in chunks {
-            if self.shares_chunks && self.sources[0].share_chunk(chunk.hash, &store) {
+            if self.shares_chunks && self.sources.all[0].share_chunk(chunk.hash, &store) {
                 continue;
             }
             let contents =
-                self.new.chunk(chunk.hash).map_or_else(|| find(&self.sources, chunk.hash), |it| Ok(Some(it)))?;
-            // Then no chunk has been read before. The peer's `status` tells of this one.
-            if contents.is_none() && foundation(&self.sources).is_some() {
-                damaged += 1;
+                self.new.chunk(chunk.hash).map_or_else(|| find(&self.sources.all, chunk.hash), |it| Ok(Some(it)))?;
+            // A large backup's chunks have not been read before. The peer's `status` tells of this one.
+            if contents.is_none() && foundation(&self.sources.all).is_some() {
                 continue;
             }
             let contents = contents.context("a copy has changed while it was read. Stop its peer, and try again")?;
             store.seed(chunk.hash, &contents).with_context(unwritable)?;
         }
-        let rests_on = foundation(&self.sources);
+        let rests_on = foundation(&self.sources.all);
         // The old world may go on making backups there. A disk that is only for reading takes no pin.
         let pin = rests_on.filter(|_| !self.is_rehearsal).map(|dated| Archive::pin(&dated.path));
         if let Some(dated) = rests_on {
@@ -322,7 +298,8 @@ impl Refounding {
                 dated.path.display()
             );
             let terms = Terms { world: profile.world, order: order.clone(), keeps_guests: self.has_members() };
-            Restoring { path: dated.path.clone(), hash: dated.hash, terms }.write(folder)?;
+            let given_up = self.new.lacking.iter().map(|&(_, hash)| hash).collect();
+            Restoring { path: dated.path.clone(), hash: dated.hash, terms, given_up }.write(folder)?;
             records.push(peer::genesis::dormant_record(&self.new));
         }
         os::sync_tree(folder).with_context(unwritable)?;
@@ -331,14 +308,15 @@ impl Refounding {
         records.push(self.clocks.clone());
         write_log(folder, identity, profile, records, marks)?;
 
-        let (mut sheet, new, old) = (Sheet::default(), &self.new, self.sources[0].world.id());
+        let (mut sheet, new, old) = (Sheet::default(), &self.new, self.sources.all[0].world.id());
         let size = format!("{} cells and {} avatars", new.cells(), new.avatars.len());
         let size = self.age.map_or(size.clone(), |age| format!("{size}, last played {}", ago(age.as_secs())));
         sheet.section("Founded", [format!("world {:.8} from the copies of world {old:.8}", new.world.id()), size]);
         describe(&new.losses, new.set_back_by, &mut sheet);
-        if damaged > 0 {
-            sheet.section("Missing", wrap(&format!("{damaged} chunks of its first cells are damaged in the backup.")));
-        }
+        describe_halted(&self.sources.halted, &mut sheet);
+        sheet.section("PARTIAL", self.sources.dormant.iter().flat_map(|it| wrap(&format!("Of the old world, {it}"))));
+        let passed_over = Vec::from_iter(self.sources.all.iter().flat_map(|it| sources::describe(&it.passed_over)));
+        sheet.section("Not used", passed_over.iter().flat_map(|it| wrap(it)));
         if let Some(dated) = rests_on {
             let words = "as they are needed, and as friends follow. Keep it there, and this peer running, until `status` no \
                          longer names it.";
@@ -354,12 +332,15 @@ impl Refounding {
         sheet.section("", pinned.iter().flat_map(|it| wrap(it)));
         let lacks = self.collected.as_ref().and_then(Collected::lacks);
         sheet.section("PARTIAL", lacks.iter().flat_map(|it| wrap(it)));
-        let damage = self.sources.iter().flat_map(|source| &source.damage);
-        let snapshots = self.sources.iter().flat_map(|source| &source.snapshots);
+        let damage = self.sources.all.iter().flat_map(|source| &source.damage);
+        let snapshots = self.sources.all.iter().flat_map(|source| &source.snapshots);
         let is_whole = describe_damage(damage.clone(), snapshots, &mut sheet)
             && damage.map(|it| it.unreadable_bytes).all(|it| it == 0)
             && new.losses == Losses::default()
-            && lacks.is_none();
+            && lacks.is_none()
+            && passed_over.is_empty()
+            && self.sources.halted.is_empty()
+            && self.sources.dormant.is_none();
         let lost = self.is_outdated.then_some(SINCE).or(is_whole.then_some("nothing that the copies show"));
         let lost = rests_on.map(|_| AFTER_THE_BACKUP).or(lost);
         sheet.section("Lost", lost.into_iter().chain((!self.has_inbox).then_some(NO_INBOX)).flat_map(wrap));
@@ -376,7 +357,9 @@ impl Refounding {
             None => sheet.section("No avatar", wrap(NEWCOMER)),
         }
         let friends = match self.inherited {
-            Some(_) if self.sources.iter().all(|it| it.own_records.is_empty()) => format!("{FOLLOW} {NO_EXPULSIONS}"),
+            Some(_) if self.sources.all.iter().all(|it| it.own_records.is_empty()) => {
+                format!("{FOLLOW} {NO_EXPULSIONS}")
+            }
             Some(_) => FOLLOW.into(),
             None if self.is_rehearsal => "None can join a rehearsal.".into(),
             None => INVITE.into(),

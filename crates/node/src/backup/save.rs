@@ -7,17 +7,18 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::TryStreamExt;
+use futures_util::{TryStreamExt, future};
 use game::Game;
 use peer::Key;
 use peer::backup::{Losses, NewWorld, Snapshot, Survey, UnreadableCell, going_back};
 use peer::cuts::{Collector, Gaps, MemoryShelf, Scope};
 use peer::succession::{Collect, Standings, clocks_record, merge_backed_up};
 use store::{Draft, Folder, Source};
-use wire::{Bytes, CellId, Rng};
+use wire::{Bytes, CellId, Contact, Hash, Rng};
 
 use super::collect::ask_own;
 use super::progress::Meter;
+use super::sources::{describe_halted, dormant_cells, stop_at_panics};
 use super::{newest, some_of};
 use crate::Client;
 use crate::words::output::print;
@@ -58,9 +59,13 @@ async fn among_rivals<T, F: Future<Output = Result<T>>>(mut save: impl FnMut() -
 async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
     store::read_profile(dir, game)?.with_context(|| crate::words::reader::no_world(dir))?;
     let mut folder = open_folder(game, dir)?;
+    let mut halted = stop_at_panics(game, &mut folder);
     let (world, mut snapshots) = (folder.world, std::mem::take(&mut folder.snapshots));
     let mut draft = Draft::create(file)?;
-    let earlier = draft.predecessor(game)?;
+    let mut earlier = draft.predecessor(game)?;
+    if let Some(earlier) = earlier.as_mut().filter(|it| it.world == world) {
+        halted.extend(stop_at_panics(game, earlier));
+    }
     let is_alike = earlier.as_ref().is_none_or(|earlier| earlier.world == world);
     ensure!(is_alike, "{} is a backup of another world, so it was not replaced. Choose another name", file.display());
     let log = dir.join(store::LOG_FILE);
@@ -93,6 +98,9 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         snapshots.retain(|it| !gaps.lacking.is_empty() && collection.has_image_of(it.cell));
         snapshots.extend(collection.snapshots(&shelf).collect::<Result<Vec<_>, _>>()?);
     }
+    // A running world has given birth to its dormant cells by now, unless it is frozen.
+    let (dormant, _) = dormant_cells(game, &Survey::of(game, world, &snapshots)?, [dir].into_iter(), None);
+    snapshots.extend(dormant.iter().flat_map(|it| it.snapshots.clone()));
     let silent = &gaps.lacking | &gaps.frozen;
     // By now it has met the cells' hosts.
     let standings = match &client {
@@ -136,7 +144,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         snapshots.iter().flat_map(|it| it.chunks().into_iter().map(|chunk| (chunk, it.cell))).collect();
     let (mut saved, mut elsewhere) = (BTreeSet::new(), Vec::new());
     for (chunk, cell) in chunks {
-        let sources = [Some(&folder), earlier.as_ref()];
+        let sources = [Some(&folder), earlier.as_ref(), dormant.as_ref()];
         let kept = sources.into_iter().flatten().find_map(|source| source.chunk(chunk.hash).transpose()).transpose()?;
         match kept.or_else(|| uncut.chunk(chunk.hash)).or_else(|| before.as_ref()?.chunk(chunk.hash)) {
             Some(contents) => draft.add(chunk, &contents).map(|()| _ = saved.insert(chunk.hash))?,
@@ -161,6 +169,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     // What a world made of it would be.
     let trial =
         Survey::of_fitting(game, world, &snapshots)?.refound(world.succeeded_by([0; 32]), |hash| saved.contains(&hash));
+    let was_told = trial.lacking.iter().all(|it| before.as_ref().is_some_and(|before| before.lacking.contains(it)));
     if let Some((earlier, before)) = earlier.zip(before) {
         // Even of a chunk that was made later, the earlier file may have the beginning: a page that was still open.
         let lacking = trial.lacking.difference(&before.lacking).map(|&(cell, _)| cell);
@@ -178,6 +187,14 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     // Only the cells themselves can say that nothing was lost without a trace.
     let damage_matters = !has_all_entries || client.is_none() || !silent.is_empty();
     folder.damage.into_iter().filter(|_| damage_matters).for_each(|it| draft.note("the backed-up folder", it));
+    // For a mended release. One that could not be rid of what was erased stays out.
+    let mut halted = newest(halted);
+    halted.retain(|&cell, copy| snapshots.iter().all(|it| it.cell != cell || it.tip() < copy.tip()));
+    let halted_cells = BTreeSet::from_iter(halted.keys().copied());
+    let snapshots = snapshots
+        .into_iter()
+        .chain(halted.into_values().filter_map(|it| it.without_the_erased(game, &world)))
+        .collect();
     let len = draft.finish(game.id(), world, snapshots)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
@@ -191,16 +208,41 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         sheet.section("PARTIAL", wrap(words));
     }
     describe_gaps(&gaps, client.is_none() || standings.is_some(), &mut sheet);
+    describe_halted(&halted_cells, &mut sheet);
     super::refound::describe(&trial.losses, trial.set_back_by, &mut sheet);
     if damage_matters {
         sheet.0 += &damage.0;
     }
     print(&sheet.0);
     // No later backup would do better for those.
-    let is_whole = standings.is_some()
-        && gaps.lacking.is_empty()
-        && Losses { doubled_avatars: BTreeSet::new(), doubled_items: 0, ..trial.losses } == Losses::default();
+    let (doubled_avatars, missing_chunks) = Default::default();
+    let is_whole = match &client {
+        Some(client) if standings.is_some() && gaps.lacking.is_empty() && halted_cells.is_empty() => {
+            Losses { doubled_avatars, doubled_items: 0, missing_chunks, ..trial.losses } == Losses::default()
+                && was_told
+                && are_lost(client, trial.lacking, &gaps).await
+        }
+        _ => false,
+    };
     Ok(if is_whole || is_stopped { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Whether the world itself has lost these chunks: their cells run, and each voter in reach says that it has none.
+/// The first backup that lacks one is partial all the same, so that its owner hears of it.
+pub(super) async fn are_lost(client: &Client, chunks: BTreeSet<(CellId, Hash)>, gaps: &Gaps) -> bool {
+    for (cell, hash) in chunks {
+        let (voters, is_led): (Vec<Contact>, bool) = ask_own(client, Collect::Hosts(cell)).await.unwrap_or_default();
+        let lacks = async |voter| {
+            client.collect(wire::encode(&Collect::Chunk(voter, hash))).await.is_ok_and(|it| it.is_empty())
+        };
+        if !is_led
+            || gaps.frozen.contains(&cell)
+            || future::join_all(voters.into_iter().map(lacks)).await.contains(&false)
+        {
+            return false;
+        }
+    }
+    true
 }
 
 pub(super) fn remind_of_the_key(dir: &Path, sheet: &mut Sheet) {

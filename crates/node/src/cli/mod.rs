@@ -19,7 +19,8 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 pub use self::plain::{Plain, exit_status};
 use self::reader::Reader;
 use crate::backup::command::Backup;
-use crate::backup::refound::{Leeway, Members, Refounding, read_sources};
+use crate::backup::refound::{Leeway, Members, Refounding};
+use crate::backup::sources::Sources;
 use crate::host::Hosting;
 use crate::host::Start;
 use crate::options::Options;
@@ -252,7 +253,9 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
                 Start::New { cells, admission, sandbox, thaws, providers }
             } else {
                 let members = Members::New { local, sandbox, thaws, providers };
-                let refounding = Refounding::of(app.game, read_sources(app.game, &from, leeway)?, members, leeway)?;
+                let sources =
+                    Sources::read(app.game, &from, leeway)?.completed(app.game, options.restore_from.as_deref())?;
+                let refounding = Refounding::of(app.game, sources, members, leeway)?;
                 if let Some(objection) = refounding.objection(&from, leeway) {
                     anyhow::bail!("{objection} To do without, give `new --from` the option --partial, in a terminal");
                 }
@@ -287,7 +290,7 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         Command::Play(command) => return command.run(&dir).await,
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game).await),
         Command::Vouch { wants_rollback } => print(&vouch::vouch(&dir, wants_rollback).await?),
-        Command::Backup(backup) => return waiting::blame_age(&dir, backup.run(app.game, &dir).await).await,
+        Command::Backup(backup) => return backup.run(app.game, &dir).await,
         Command::Key(command) => {
             print(&command.run(&dir, app.game).await?);
             // Its owner may now give up the only other copy.

@@ -120,6 +120,16 @@ fn registry(status: &Status, counters: peer::Usage) -> Registry {
         ("watchers_fed", "Watchers that this peer passes events on to", status.feeding.into()),
         ("chunk_bytes", "Bytes of chunks on disk", status.chunk_bytes as f64),
         ("disk_stalled", "Whether writes have stopped completing", u8::from(status.disk_stalled).into()),
+        (
+            "backup_failed",
+            "Whether the last scheduled backup has failed",
+            u8::from(status.backup_failure.is_some()).into(),
+        ),
+        (
+            "births_waiting",
+            "Whether cells wait for a backup that cannot be read",
+            u8::from(status.births_wait.is_some()).into(),
+        ),
         ("round_trip_seconds", "Mean round trip to partners", status.round_trip_ms.map_or(f64::NAN, f64::from) / 1e3),
         ("uplink_shared", "Whether another upload fills the router's queue", u8::from(status.uplink.is_shared).into()),
         ("uplink_bytes_per_second", "Measured capacity", status.uplink.kbit.map_or(f64::NAN, f64::from) * 125.0),

@@ -43,7 +43,7 @@ impl Launcher {
         let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
         let client = Client::in_folder(&dir).await.ok();
         let status = async { client.as_ref()?.status().await.ok() }.await;
-        if !status.is_some_and(|it| key::has_company(&it)) && is_needed(&dir) {
+        if !status.is_some_and(|it| key::has_company(&it) && it.on_backup == 0) && is_needed(&dir) {
             return Ok(None);
         }
         let invite = self.peers.ask(&dir, &["invite", "--uses", "1", "--for", "my other machine"]).await?;
@@ -101,7 +101,11 @@ impl Launcher {
 
 fn is_needed(dir: &Path) -> bool {
     let records = store::read_whole(dir).map(|it| Vec::from_iter(it.0));
-    records.is_ok_and(|it| peer::stored::is_only_copy(&it) || peer::stored::cells_that_depend_on(&it) > 0)
+    records.is_ok_and(|it| {
+        crate::backup::restoring::is_resting(dir, &it)
+            || peer::stored::is_only_copy(&it)
+            || peer::stored::cells_that_depend_on(&it) > 0
+    })
 }
 
 pub fn has_moved(dir: &Path) -> bool {

@@ -24,7 +24,7 @@ use crate::founder::VERDICT;
 use crate::key::Exported;
 use crate::picked_ports::PickedPorts;
 use crate::reports::silence::Silence;
-use crate::reports::status::{alarms, stalled};
+use crate::reports::status::{alarms, backup_troubles, stalled};
 use crate::reports::{successors, updates, waiting};
 use crate::sockets;
 use crate::words::reader::{Reader, Setting};
@@ -73,7 +73,7 @@ struct Hosting {
     updates: Vec<String>,
     is_joining: bool,
     has_forked: bool,
-    /// A stalled disk, and alarms.
+    /// A stalled disk, alarms, and trouble with backups.
     problems: Vec<String>,
     unconfirmed: bool,
     restored: Option<Restored>,
@@ -177,6 +177,7 @@ impl Launcher {
             is_joining: matches!(status.admission, Admission::Applying { .. }),
             problems: alarms(&status, &Reader::Launcher)
                 .chain(status.disk_stalled.then(|| stalled(&Reader::Launcher)))
+                .chain(backup_troubles(&status))
                 .collect(),
             unconfirmed: status.hosted.iter().any(|cell| cell.role == Role::Unconfirmed),
             restored: status.restored,

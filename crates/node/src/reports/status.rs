@@ -27,6 +27,7 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
         let words = "cells rest on this peer and the backup that it has founded the world on. Keep both, until each has a whole group.";
         sheet.section("Backup", wrap(&format!("{} {words}", status.on_backup)));
     }
+    sheet.section("BACKUP", backup_troubles(status).flat_map(|it| wrap(&it)));
     for successor in &status.successors {
         sheet.section("Successor", wrap(&super::successors::with_advice(successor, reader)));
     }
@@ -87,6 +88,11 @@ fn invited(status: &Status) -> Option<String> {
     let above = status.lineage.iter().rev().skip(1).map(|it| player(it.peer, it.name.as_deref()));
     let above: Vec<_> = above.collect();
     (!above.is_empty()).then(|| format!("by {}, who founded the world", above.join(", who was invited by ")))
+}
+
+/// In sentences.
+pub fn backup_troubles(status: &Status) -> impl Iterator<Item = String> {
+    status.births_wait.iter().chain(&status.backup_failure).cloned()
 }
 
 /// The first of each kind, since one cause is seldom confined to one cell.

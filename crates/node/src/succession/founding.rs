@@ -4,18 +4,22 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future;
 use game::Game;
 use peer::backup::Survey;
-use peer::succession::{Holdings, Inheritance};
+use peer::cuts::Cut;
+use peer::genesis::ROOT;
+use peer::succession::{Collect, Holdings, Inheritance};
 use protocol::Restored;
-use store::{Folder, Profile, Seed, Source};
-use tokio::time::{Instant, timeout};
-use wire::{CellId, Contact, Identity};
+use store::{Folder, Profile, Seed};
+use tokio::time::{Instant, sleep, timeout};
+use wire::{Contact, Identity};
 
 use super::{Old, moved_to, say_where};
 use crate::Client;
 use crate::backup::collect::{self, Collected};
-use crate::backup::refound::{Leeway, Members, Refounding, SHUT_OUT, read_sources};
+use crate::backup::refound::{Leeway, Members, Refounding, SHUT_OUT};
+use crate::backup::sources::Sources;
 use crate::host::{Start, fresh_profile};
 use crate::options::Options;
 use crate::reports::successors;
@@ -33,6 +37,10 @@ const COLLECTED_FILE: &str = "collected-from-friends";
 const VISITORS_DIR: &str = "visiting-friends";
 /// For the root cell to be found, and to commit an entry.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(5);
+/// For one that seems to have a coordinator.
+const SLOW_ROOT: Duration = Duration::from_secs(25);
+/// So many friends are asked whether it answers them.
+const MAX_ASKED: usize = 8;
 
 /// The launcher knows the refusal by these words, and asks its player.
 pub const STILL_RUNS: &str = "that world is still running. A successor tells all its players to leave it, and that cannot be \
@@ -62,6 +70,8 @@ struct Founding<'a> {
     consent: Consent,
     /// The backups and folders that the player has named.
     from: &'a [PathBuf],
+    /// Where the backup has moved on which the old world itself may still rest.
+    moved: Option<PathBuf>,
     /// Otherwise the folder has only a key.
     holds_the_world: bool,
 }
@@ -74,11 +84,12 @@ struct Findings {
 
 pub async fn refound(app: App, dir: &Path, from: &[PathBuf], consent: Consent, options: Options) -> Result<()> {
     let game = app.game;
+    let moved = options.restore_from.clone().or(Options::in_folder(dir)?.restore_from);
     if !from.is_empty() && store::read_profile(dir, game)?.is_none() {
         let identity =
             store::read_identity(dir)?.with_context(|| format!("{} has no key. {}", dir.display(), no_avatar(dir)))?;
         let (lock, options) = (Folder::lock(dir)?, options.or(Options::in_folder(dir)?));
-        let founding = Founding { game, dir, identity, consent, from, holds_the_world: false };
+        let founding = Founding { game, dir, identity, consent, from, moved, holds_the_world: false };
         let visitors = dir.join(VISITORS_DIR);
         let visitor = founding.visitor(app, &visitors, options.clone())?;
         let refounding = founding.by_way_of(&visitor, options.name.as_deref().unwrap_or_default()).await?;
@@ -86,7 +97,7 @@ pub async fn refound(app: App, dir: &Path, from: &[PathBuf], consent: Consent, o
         return visitor.hosting.moved_to(dir, options).run(Start::Refound(Box::new(refounding))).await;
     }
     let old = Old::open(app, dir, options)?;
-    let founding = Founding { game, dir, identity: old.identity.clone(), consent, from, holds_the_world: true };
+    let founding = Founding { game, dir, identity: old.identity.clone(), consent, from, moved, holds_the_world: true };
     let report = founding.in_place_of(&old).await;
     old.go_on(report).await
 }
@@ -102,6 +113,25 @@ fn no_avatar(dir: &Path) -> String {
         "Paste that one, or choose a new avatar",
     );
     format!("A backup holds nobody's key, and only yours opens your avatar. {advice}")
+}
+
+/// Friends are asked too, since the root's only voter may be another machine with this key, to which this peer cannot talk.
+async fn root_commits(client: &Client, friends: &[Contact]) -> Result<bool> {
+    let (me, began) = (client.status().await?.peer, Instant::now());
+    loop {
+        let questions = friends.iter().take(MAX_ASKED).map(|&it| Collect::SignOfLife(it));
+        let questions = questions.chain([Collect::Cut(ROOT, Cut::default())]);
+        let answers = future::select_ok(questions.map(|it| Box::pin(client.collect(wire::encode(&it)))));
+        if timeout(SIGN_OF_LIFE, answers).await.is_ok_and(|it| it.is_ok()) {
+            return Ok(true);
+        }
+        // A root that has a coordinator and other voters in reach is only slow.
+        let (voters, is_led): (Vec<Contact>, bool) = collect::ask_own(client, Collect::Hosts(ROOT)).await?;
+        if !is_led || voters.iter().all(|it| it.id == me) || began.elapsed() >= SLOW_ROOT {
+            return Ok(false);
+        }
+        sleep(LOOK_ROUND).await;
+    }
 }
 
 impl Founding<'_> {
@@ -144,7 +174,7 @@ impl Founding<'_> {
         // A command that was killed may have left one.
         let _ = std::fs::remove_dir_all(dir);
         let (sources, inheritance) = self.read(None)?;
-        let profile = &fresh_profile(self.game.id(), sources[0].world, None);
+        let profile = &fresh_profile(self.game.id(), sources.all[0].world, None);
         let seed = Seed { identity: &self.identity, profile, records: inheritance.visitors_records(), mark: None };
         seed.write(Folder::lock(dir)?.path())?;
         // This machine may have another folder of that world and key, whose rollback guard must stay as it is.
@@ -165,9 +195,10 @@ impl Founding<'_> {
             let time = FIND_FRIENDS.saturating_sub(collect::uptime(&client).await?).max(LOOK_ROUND);
             let friends = collect::friends(&client, &inheritance.acquaintances(), Instant::now() + time).await?;
             self.read(None)?;
-            let (is_hosted, file) = (old.was_running || !friends.is_empty(), self.collected());
-            let collecting = collect::collect(self.game, &client, friends, &sources, &file);
-            let (collected, ()) = tokio::try_join!(collecting, self.refuse_a_running_world(&client, is_hosted))?;
+            let file = self.collected();
+            let collecting = collect::collect(self.game, &client, friends.clone(), &sources.all, &file);
+            let (collected, ()) =
+                tokio::try_join!(collecting, self.refuse_a_running_world(&client, &friends, old.was_running))?;
             if let Some(lacks) = collected.lacks().filter(|_| !self.consent.leeway.partial) {
                 let advice = "Try again once that is mended, or name that friend's backup with --from";
                 bail!("nothing was changed, since a friend has not given all. {lacks} {advice}. {}", self.overrule());
@@ -179,11 +210,11 @@ impl Founding<'_> {
     }
 
     /// One who founds from a backup may only mean to try it out, and may have no peer that shows how the world is.
-    async fn refuse_a_running_world(&self, client: &Client, is_hosted: bool) -> Result<()> {
-        if self.from.is_empty() || self.consent.even_if_running || !is_hosted {
+    async fn refuse_a_running_world(&self, client: &Client, friends: &[Contact], was_running: bool) -> Result<()> {
+        if self.from.is_empty() || self.consent.even_if_running || friends.is_empty() && !was_running {
             return Ok(());
         }
-        let commits = timeout(SIGN_OF_LIFE, client.snapshot(CellId(0))).await.is_ok_and(|it| it.is_ok());
+        let commits = root_commits(client, friends).await?;
         let is_stuck = self.holds_the_world && !client.status().await?.waiting.is_empty();
         let advice = "To try a backup out, run `driftmoor rehearse FILE`. To found a successor all the same, add --even-if-running";
         ensure!(!commits || is_stuck, "nothing was changed, since {STILL_RUNS}. {advice}");
@@ -193,6 +224,7 @@ impl Founding<'_> {
     /// The peer has left by now. Its goodbye may have added to the copies, or brought an expulsion or a rival.
     fn decide(&self, Findings { collected, is_outdated }: Findings, name: &str) -> Result<Refounding> {
         let (sources, inheritance) = self.read(Some(self.collected()))?;
+        let sources = sources.completed(self.game, self.moved.as_deref())?;
         let members = Members::Kept(&self.identity, name, inheritance.into(), collected.inboxes.clone());
         let mut refounding = Refounding::of(self.game, sources, members, self.consent.leeway)?;
         let has_played = self.holds_the_world || refounding.knows(self.identity.id());
@@ -203,18 +235,6 @@ impl Founding<'_> {
              none of the members, moderators or bans, and no friend would hear of it. Let a friend found it. {}",
             self.overrule()
         );
-        let missing = refounding.missing_cells();
-        if missing > 0
-            && !self.consent.leeway.partial
-            && let Some(restoring) = store::Restoring::read(self.dir)?
-        {
-            bail!(
-                "nothing was changed, since {missing} cells are in no copy, and may still rest on {}. With that in place and this \
-                 peer running, make a backup of this world, and name it with --from. {}",
-                restoring.path.display(),
-                self.overrule()
-            );
-        }
         if let Some(objection) = refounding.objection(self.from, self.consent.leeway) {
             bail!("{objection} {}", self.overrule());
         }
@@ -223,11 +243,12 @@ impl Founding<'_> {
     }
 
     /// Reads all sources afresh, and refuses if they show that this key is out, or a successor.
-    fn read(&self, collected: Option<PathBuf>) -> Result<(Vec<Source>, Inheritance)> {
+    fn read(&self, collected: Option<PathBuf>) -> Result<(Sources, Inheritance)> {
         let own = Some(if self.holds_the_world { self.dir.to_owned() } else { self.dir.join(VISITORS_DIR) });
         let own = own.filter(|dir| dir.join(store::PROFILE_FILE).exists());
         let paths = Vec::from_iter(own.iter().chain(self.from).cloned().chain(collected));
-        let sources = read_sources(self.game, &paths, self.consent.leeway)?;
+        let read = Sources::read(self.game, &paths, self.consent.leeway)?;
+        let sources = &read.all;
         let (world, (own, others)) = (sources[0].world, sources.split_at(own.iter().len()));
         let inheritance = Inheritance::of(
             world,
@@ -252,7 +273,7 @@ impl Founding<'_> {
                 reader.either(" To found another all the same, add --anyway", "")
             );
         }
-        Ok((sources, inheritance))
+        Ok((read, inheritance))
     }
 
     fn collected(&self) -> PathBuf {

@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use store::Folder;
 
 use crate::App;
-use crate::backup::refound::{Leeway, Members, Refounding, read_sources};
+use crate::backup::refound::{Leeway, Members, Refounding};
+use crate::backup::sources::Sources;
 use crate::host::{Hosting, Start};
 use crate::options::{Options, Switch};
 use crate::port_mapping::MapPort;
@@ -17,9 +18,8 @@ use crate::words::text::{Sheet, wrap};
 /// It only reads the key of `dir`, if that has one. `leave_with_input` is as in [`Options`].
 pub async fn rehearse(app: App, dir: &Path, from: &[PathBuf], leave_with_input: bool) -> Result<()> {
     let members = Members::New { local: true, sandbox: false, thaws: false, providers: None };
-    let refounding =
-        Refounding::of(app.game, read_sources(app.game, from, Leeway::default())?, members, Leeway::default())?
-            .for_a_rehearsal();
+    let sources = Sources::read(app.game, from, Leeway::default())?.completed(app.game, None)?;
+    let refounding = Refounding::of(app.game, sources, members, Leeway::default())?.for_a_rehearsal();
     let scratch = tempfile::Builder::new().prefix("driftmoor-rehearsal-").tempdir();
     let scratch = scratch.context("cannot make a folder for the rehearsal. Name a place for it with TMPDIR")?;
     let (folder, guard) = (scratch.path().join("world"), Some(scratch.path().join("guard")));

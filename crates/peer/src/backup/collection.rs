@@ -24,6 +24,10 @@ pub trait Shelf: Pieces {
     fn keep_piece(&mut self, name: ChunkRef, contents: Bytes) -> Result<(), Self::Error>;
     /// What the last backup has of a cell.
     fn earlier_copies(&self, cell: CellId) -> Vec<Snapshot>;
+    /// Where each earlier backup ends in a cell's log. The new image keeps the elections by which it is compared with those.
+    fn earlier_ends(&self, _: CellId) -> Vec<Index> {
+        Vec::new()
+    }
     fn has_chunk(&self, name: ChunkRef) -> bool;
     fn keep_chunk(&mut self, name: ChunkRef, contents: Bytes) -> Result<(), Self::Error>;
 }

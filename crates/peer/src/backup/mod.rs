@@ -28,6 +28,7 @@ mod collection;
 mod cut;
 mod digest;
 mod erased;
+mod history;
 mod images;
 mod inbox;
 mod patch;
@@ -40,6 +41,7 @@ mod timeline;
 
 use std::collections::BTreeMap;
 
+use game::guard;
 pub use group::records::Reached;
 use group::records::Stored;
 use group::{Checkpoint, Entry, Era, Group, LogHash, LogSnapshot};
@@ -52,6 +54,8 @@ pub use self::collection::{Collection, Gaps, MemoryShelf, Pieces, Shelf};
 pub use self::cut::{going_back, still_needed};
 pub(crate) use self::digest::Digest;
 pub use self::digest::{Digests, Stretch};
+pub use self::history::Extent;
+use self::history::Trail;
 pub use self::inbox::InboxCopy;
 pub use self::patch::{Outline, Patch};
 pub use self::refound::{Losses, NewWorld, Restoration, Terms};
@@ -141,24 +145,33 @@ impl Snapshot {
             .filter(|it| it.id() == self.cell)
     }
 
+    /// If the game's rules panic on it: all up to the last state that they can reach and save. A mended release can read the rest.
+    pub fn up_to_a_panic(&self, rules: &'static dyn game::Game, world: &wire::World) -> Option<Self> {
+        guard::take_fault();
+        guard::contain(Some(self.cell), || self.state(rules, world).map(|mut it| it.checkpoint()));
+        guard::take_fault()?;
+        let (mut sound, planted, out) = (None, wire::Planted::default(), &mut Applied::default());
+        guard::contain(Some(self.cell), || {
+            let mut state = State::replay(rules, world, planted, &self.checkpoint, [].iter(), out)?;
+            for (done, entry) in self.entries.iter().enumerate() {
+                state.checkpoint();
+                sound = Some(done);
+                state.apply(world, planted, entry, out).ok()?;
+            }
+            Some(())
+        });
+        guard::take_fault();
+        Some(self.shortened(sound?, self.index(self.committed)))
+    }
+
     /// By Raft's rule for elections, so the newer has every committed entry of the older.
     pub fn is_newer_than(&self, other: &Self) -> bool {
         self.age() > other.age()
     }
 
-    /// Whether it has all that `older` knew to be committed, and by Raft's rule all else that was. A second history begins with
-    /// an election, so the two must agree on those.
+    /// Whether it is known to have all that was committed in `older`.
     fn continues(&self, older: &Self) -> bool {
-        let [ours, theirs] = [self, older].map(Self::openings);
-        let sure = older.index(older.committed);
-        let first = [&ours, &theirs].map(|all| all.first().map_or(sure, |&(index, _)| index));
-        let shared = |&(index, _): &(Index, _)| (first[0].max(first[1])..=sure).contains(&index);
-        let opening = theirs.iter().rfind(|&&(index, _)| index <= sure);
-        self.tip() >= older.tip()
-            && self.end() >= sure
-            && (first[0] <= sure
-                || opening.is_none_or(|&(_, chain)| self.checkpoint.epoch_history.confirm(sure, chain)))
-            && ours.into_iter().filter(shared).eq(theirs.into_iter().filter(shared))
+        Trail::of(self).continues(&Trail::of(older)) == Some(true)
     }
 
     /// Whether the two have committed different elections, as far as both remember those.

@@ -229,6 +229,13 @@ impl Survey {
         lineages.filter(|cell| self.world.contains(*cell) && !self.cells.contains_key(cell)).collect()
     }
 
+    /// The cells that have yet to be born from the backup on which this world was founded.
+    pub fn dormant(&self) -> BTreeSet<CellId> {
+        let unborn =
+            |parent: &State| Vec::from_iter(parent.dormant_children().filter(|it| !parent.children.contains_key(it)));
+        self.states().flat_map(unborn).collect()
+    }
+
     /// The cells that an avatar is known to have been in, or made in.
     fn visited(&self) -> BTreeSet<CellId> {
         let mut visited = BTreeSet::new();

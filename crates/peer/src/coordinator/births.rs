@@ -65,7 +65,8 @@ impl Call {
 
     fn ask(&mut self, desk: &mut Desk, child: CellId, peers: Vec<Contact>) {
         let account = Box::new(desk.env.net.hint_of(desk.group));
-        let prepare = Message::Seat(child, SeatTalk::Prepare { parent: desk.state.id(), account });
+        let is_dormant = desk.state.keeper_of(child).is_some();
+        let prepare = Message::Seat(child, SeatTalk::Prepare { parent: desk.state.id(), account, is_dormant });
         peers.iter().for_each(|peer| desk.env.net.send(peer, prepare.clone()));
         self.asked.extend(peers);
     }

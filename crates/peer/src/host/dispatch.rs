@@ -168,8 +168,13 @@ impl Host {
         }
     }
 
-    pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
+    pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, mut request: CellRequest) {
         self.replicas.get_mut(&cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
+        if let CellRequest::Cut(_, cut) = &mut request
+            && self.has_no_room_for_cut(env, cell, *cut)
+        {
+            *cut = Default::default();
+        }
         if let CellRequest::Act { key, .. } = request
             && self.has_no_room_for_request(env, from.id, cell, &request)
         {

@@ -35,7 +35,7 @@ pub(crate) use self::recovery::sleeping::{sleeping_seats, superseded_log};
 pub(crate) use self::recovery::verdict::Verdict;
 use self::replica::{Fate, Replica};
 use self::restoring::Restoring;
-pub(crate) use self::restoring::dormant_record;
+pub(crate) use self::restoring::{dormant_record, read_dormant_record};
 use self::storage::limits::Allowance;
 use self::storage::snapshots::PendingSnapshots;
 use self::thaw::deposits::Deposits;

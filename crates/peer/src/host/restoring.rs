@@ -1,5 +1,8 @@
 //! The keeper's part in the birth of [dormant](crate::cell::Dormant) cells: filling their seats from its backup, and asking for
 //! the birth of those that nobody has needed yet, as fast as their groups fill up.
+//!
+//! A parent commits a child's founder once. So the keeper offers a seat only when it has stored all of that cell: another folder
+//! with its key, or one whose backup is away, offers none, and the cell stays dormant.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,12 +28,16 @@ const CALL_AGAIN: Duration = Duration::from_secs(1);
 /// After that another cell gets the turn of one whose parent does not answer, or whose group stays short.
 const PATIENCE: Duration = Duration::from_secs(30);
 const READ_AGAIN: Duration = Duration::from_secs(5);
+/// Cells that are being read for a parent that has yet to commit their birth. It asks again for any other.
+const MAX_BIRTHS: usize = 256;
 /// The record only spares calls after a restart, and keeps the count.
 const SAVE_EVERY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Restoring {
     dormant: BTreeSet<CellId>,
+    /// Whether the log had the record of those. One that was damaged has not.
+    has_record: bool,
     /// When each was first called for, and last.
     called: BTreeMap<CellId, (Time, Time)>,
     last_called: CellId,
@@ -45,14 +52,21 @@ pub(crate) struct Restoring {
     wake: Time,
 }
 
-/// A seat that its parent has woken.
+/// A cell that is being read from the backup.
 struct Birth {
     parent: Contact,
-    era: Era,
-    voters: Vec<(MemberId, Contact)>,
+    stage: Stage,
     read_at: Time,
     /// With the chunks that are being stored, and are pinned meanwhile.
     restored: Option<(Box<RestoredCell>, Vec<ChunkRef>)>,
+}
+
+enum Stage {
+    /// Its parent last asked for a seat at that time.
+    Asked(Time),
+    /// And has been offered one.
+    Prepared(Time),
+    Woken(Era, Vec<(MemberId, Contact)>),
 }
 
 /// Each number as its distance from the one before, which is one byte.
@@ -61,20 +75,39 @@ pub(crate) fn dormant_record(cells: &BTreeSet<CellId>) -> Bytes {
     encode(&Vec::from_iter(gaps))
 }
 
+pub(crate) fn read_dormant_record(record: &Bytes) -> Vec<CellId> {
+    let next = |last: &mut u32, gap: u32| {
+        *last = last.checked_add(gap)?;
+        Some(CellId(*last))
+    };
+    decode::<Vec<u32>>(record).unwrap_or_default().into_iter().scan(0, next).collect()
+}
+
 impl Host {
     pub fn load_dormant(&mut self, record: Option<&Bytes>) {
-        let gaps: Vec<u32> = record.and_then(|it| decode(it).ok()).unwrap_or_default();
-        let next = |last: &mut u32, gap: u32| {
-            *last = last.checked_add(gap)?;
-            Some(CellId(*last))
-        };
+        let cells = record.map(read_dormant_record).unwrap_or_default();
+        self.restoring.has_record = record.is_some();
         (self.restoring.short, self.restoring.dormant) =
-            gaps.into_iter().scan(0, next).partition(|it| self.replicas.contains_key(it));
+            cells.into_iter().partition(|it| self.replicas.contains_key(it));
+    }
+
+    /// These are all the cells that the backup has for births. Without a record, each counts as dormant until it is seen to run.
+    pub fn on_backup_opened(&mut self, now: Time, cells: BTreeSet<CellId>) {
+        if !self.restoring.has_record {
+            self.load_dormant(Some(&dormant_record(&cells)));
+            (self.restoring.save_at, self.restoring.wake) = (Some(now), now);
+        }
     }
 
     /// How many cells of this peer's backup are dormant, or have yet to have a whole group.
     pub fn cells_on_backup(&self) -> usize {
         self.restoring.dormant.len() + self.restoring.short.len()
+    }
+
+    /// Whether any cell may need the backup just now.
+    pub fn needs_its_backup(&self) -> bool {
+        let Restoring { dormant, has_record, births, .. } = &self.restoring;
+        !has_record || !dormant.is_empty() || !births.is_empty()
     }
 
     pub fn restoring_wake(&self) -> Time {
@@ -86,6 +119,14 @@ impl Host {
         }
     }
 
+    pub(super) fn prepare_dormant(&mut self, env: &mut Env, parent: Contact, cell: CellId) {
+        let births = &self.restoring.births;
+        let may_ask = births.get(&cell).map_or(births.len() < MAX_BIRTHS, |it| !matches!(it.stage, Stage::Woken(..)));
+        if may_ask {
+            self.restoring.enter(env.net.now, parent, cell, Stage::Asked(env.net.now));
+        }
+    }
+
     pub(super) fn wake_dormant(
         &mut self,
         env: &mut Env,
@@ -94,9 +135,7 @@ impl Host {
         era: Era,
         voters: Vec<(MemberId, Contact)>,
     ) {
-        let birth = Birth { parent, era, voters, read_at: env.net.now, restored: None };
-        self.restoring.births.entry(cell).or_insert(birth).parent = parent;
-        self.restoring.wake = env.net.now;
+        self.restoring.enter(env.net.now, parent, cell, Stage::Woken(era, voters));
     }
 
     pub fn on_restored(&mut self, env: &mut Env, mut restored: Box<RestoredCell>) {
@@ -113,17 +152,7 @@ impl Host {
 
     pub fn tend_restoring(&mut self, env: &mut Env) {
         let now = env.net.now;
-        for (&cell, birth) in &mut self.restoring.births {
-            if birth.restored.is_none() && now >= birth.read_at {
-                birth.read_at = now + READ_AGAIN;
-                env.net.effects.push(Effect::Restore(cell));
-            }
-        }
-        let is_stored =
-            |_: &CellId, it: &mut Birth| it.restored.as_ref().is_some_and(|(_, names)| env.chunks.has_all(names));
-        for (cell, birth) in Vec::from_iter(self.restoring.births.extract_if(.., is_stored)) {
-            self.fill_from_backup(env, cell, birth);
-        }
+        self.tend_dormant_births(env);
         let whole = GROUP_SIZE.min(env.net.overlay.len() + 1);
         self.restoring.young.retain(|cell, born| {
             let members = self.replicas.get(cell).map_or(GROUP_SIZE, |it| it.members().count());
@@ -139,28 +168,65 @@ impl Host {
                 save_at.get_or_insert(now + SAVE_EVERY);
             }
         }
-        if save_at.take_if(|at| now >= *at).is_some() {
+        // The folder of one who has left must say what still depends on it.
+        if save_at.take_if(|at| now >= *at || env.net.goodbye.is_some() || dormant.is_empty()).is_some() {
             env.disk.put_casually(Record::Dormant, dormant_record(&(&*dormant | &*short)));
         }
         let is_busy = !called.is_empty() || !births.is_empty() || young.values().any(|&born| now < born + PATIENCE);
         *wake = now + if is_busy { GLANCE } else { GLANCE_WHILE_IDLE };
     }
 
-    fn fill_from_backup(&mut self, env: &mut Env, cell: CellId, Birth { parent, era, voters, restored, .. }: Birth) {
-        let (now, Some((restored, names))) = (env.net.now, restored) else { return };
+    fn tend_dormant_births(&mut self, env: &mut Env) {
+        let (now, mut over) = (env.net.now, Vec::new());
+        for (&cell, birth) in &mut self.restoring.births {
+            if birth.restored.is_none() && now >= birth.read_at {
+                birth.read_at = now + READ_AGAIN;
+                env.net.effects.push(Effect::Restore(cell));
+            }
+            let is_stored = birth.restored.as_ref().is_some_and(|(_, names)| env.chunks.has_all(names));
+            match (&birth.stage, tree::parent(cell)) {
+                (&Stage::Asked(at), Some(parent)) if is_stored => {
+                    self.seats.prepare(env, cell, parent, birth.parent);
+                    birth.stage = Stage::Prepared(at);
+                }
+                (&(Stage::Asked(at) | Stage::Prepared(at)), _) if now >= at + PATIENCE => over.push(cell),
+                (Stage::Woken(..), _) if is_stored => over.push(cell),
+                _ => {}
+            }
+        }
+        for cell in over {
+            let Some(Birth { parent, stage, restored: Some((restored, names)), .. }) =
+                self.restoring.births.remove(&cell)
+            else {
+                continue;
+            };
+            if let Stage::Woken(era, voters) = stage {
+                self.fill_from_backup(env, parent, era, &voters, *restored);
+            }
+            env.chunks.unpin(now, &names);
+        }
+    }
+
+    fn fill_from_backup(
+        &mut self,
+        env: &mut Env,
+        parent: Contact,
+        era: Era,
+        voters: &[(MemberId, Contact)],
+        restored: RestoredCell,
+    ) {
+        let (now, RestoredCell { cell, state, chunks, tick, .. }) = (env.net.now, restored);
         let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
         if let Some((member, mut seat)) = member.and_then(|id| Some((id, self.seats.seat(now, cell, id)?))) {
-            let RestoredCell { state, chunks, tick, .. } = *restored;
             seat.clock.observe(tick, now);
             self.fill(
                 env,
                 cell,
                 member,
                 seat,
-                LogSnapshot::first_in(era, Configuration::of_voters(&voters), state, chunks),
+                LogSnapshot::first_in(era, Configuration::of_voters(voters), state, chunks),
             );
         }
-        env.chunks.unpin(now, &names);
         if let Some((replica, of)) = self.touch(cell).zip(tree::parent(cell)) {
             voters.first().into_iter().for_each(|&(first, _)| replica.group.begin_with(now, first));
             self.drive(env);
@@ -173,9 +239,10 @@ impl Host {
 
     fn call_for_births(&mut self, env: &mut Env) {
         let (now, restoring) = (env.net.now, &mut self.restoring);
-        // Born before a restart, and since left to others.
+        // Born before a restart, and since left to others, or copied back from them.
         let runs = |cell: &CellId| {
-            env.routes.vouched(now, *cell).is_some_and(|it| it.coordinator.is_some() && !it.names(env.net.me.id))
+            self.replicas.contains_key(cell)
+                || env.routes.vouched(now, *cell).is_some_and(|it| it.coordinator.is_some() && !it.names(env.net.me.id))
         };
         for cell in Vec::from_iter(restoring.called.keys().copied().filter(runs)) {
             restoring.forget(now, cell);
@@ -203,6 +270,12 @@ impl Host {
 impl Restoring {
     pub(super) fn has(&self, cell: CellId) -> bool {
         self.dormant.contains(&cell)
+    }
+
+    fn enter(&mut self, now: Time, parent: Contact, cell: CellId, stage: Stage) {
+        let (read_at, restored) = self.births.remove(&cell).map_or((now, None), |it| (it.read_at, it.restored));
+        self.births.insert(cell, Birth { parent, stage, read_at, restored });
+        self.wake = now;
     }
 
     fn forget(&mut self, now: Time, cell: CellId) {

@@ -39,6 +39,8 @@ pub enum Collect {
     Digests(CellId, crate::backup::Stretch),
     /// One of a cell's chunks, for a backup. It may wait long for its turn.
     Fetch(CellId, wire::ChunkRef),
+    /// Nothing, once the root cell has answered that friend. Its coordinator may have this peer's key, on another machine.
+    SignOfLife(Contact),
 }
 
 /// Who rules the world and who is out of it.
@@ -58,6 +60,7 @@ impl Collect {
             Self::Cut(..) | Self::Hosts(_) | Self::Digests(..) | Self::Fetch(..) => {}
             Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
             Self::Clocks(friend) => net.send(&friend, Message::Copies(CopyTalk::Clocks { serial })),
+            Self::SignOfLife(friend) => net.send(&friend, Message::Copies(CopyTalk::SignOfLife { serial })),
             Self::Log(friend, cell) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell })),
             Self::Chunk(friend, hash) => net.send(&friend, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY })),
         }
@@ -75,7 +78,7 @@ impl Inquiries {
 
     pub fn on_collected(&mut self, net: &mut Net, from: PeerId, serial: Tag, data: Bytes) {
         let was_asked = |it: &Collect| match it {
-            Collect::Log(to, _) | Collect::Part(to, _) | Collect::Clocks(to) => to.id == from,
+            Collect::Log(to, _) | Collect::Part(to, _) | Collect::Clocks(to) | Collect::SignOfLife(to) => to.id == from,
             _ => false,
         };
         let is_it =

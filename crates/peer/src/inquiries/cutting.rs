@@ -4,13 +4,30 @@ use protocol::{Reply, Tag};
 use wire::{CellId, Contact, Data, encode};
 
 use super::{Inquiries, Inquiry, Subject};
+use crate::cell::tree::ROOT;
 use crate::cell::{Cut, ExportSummary};
 use crate::env::Env;
-use crate::message::{Answer, CutAnswer, Message};
+use crate::message::{Answer, CellRequest, CopyTalk, CutAnswer, Message};
+
+/// Each repeats its question, so these need no timer.
+const MAX_AWAITING_LIFE: usize = 16;
 
 impl Inquiries {
+    /// A coordinator tells its number only once a majority has shown that it still is that.
+    pub fn seek_a_sign_of_life(&mut self, env: &mut Env, friend: Contact, theirs: Tag) {
+        self.serial = self.serial.wrapping_add(1);
+        self.awaiting_life.truncate(MAX_AWAITING_LIFE - 1);
+        self.awaiting_life.insert(0, (self.serial, friend, theirs));
+        if !env.request(ROOT, CellRequest::Cut(self.serial, Cut::default())) {
+            env.doubt(ROOT);
+        }
+    }
+
     pub fn on_cut(&mut self, env: &mut Env, from: Contact, serial: Tag, cell: CellId, mut answer: CutAnswer) {
         let Env { net, routes, .. } = env;
+        for (_, friend, serial) in self.awaiting_life.extract_if(.., |it| (it.0, ROOT) == (serial, cell)) {
+            net.send(&friend, Message::Copies(CopyTalk::Collected { serial, data: Default::default() }));
+        }
         let asked = self.open.iter().find(|it| (it.serial, it.cell) == (serial, cell));
         let Some(&Inquiry { subject: Subject::Cut(cut), .. }) = asked else { return };
         match &mut answer {

@@ -52,6 +52,8 @@ pub(crate) struct Inquiries {
     pub changes: Changes,
     pub fetching: Fetching,
     pub read_marks: ReadMarks,
+    /// The friends who want to know whether the root answers: the serial of our question to it, and of theirs.
+    awaiting_life: Vec<(Tag, wire::Contact, Tag)>,
 }
 
 struct Inquiry {

@@ -44,6 +44,10 @@ pub(crate) enum CopyTalk {
     Clocks {
         serial: Tag,
     },
+    /// Does the root cell answer you? If so, it is answered with `Collected`.
+    SignOfLife {
+        serial: Tag,
+    },
     /// What is in this stretch of your log?
     Digest {
         serial: Tag,

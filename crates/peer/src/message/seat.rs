@@ -13,7 +13,7 @@ pub(crate) enum SeatTalk {
     /// Copy these from the voters, to whom a small world adds its running learners. Repeated for as long as it stands.
     Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick, is_for_crowd: bool },
     /// Keep a seat on disk in a cell that `parent` may create.
-    Prepare { parent: CellId, account: Box<super::Hint> },
+    Prepare { parent: CellId, account: Box<super::Hint>, is_dormant: bool },
     /// The parent has committed this founding configuration, whose first voter is to coordinate, and the version of its rules.
     Wake { parent: CellId, era: Era, rules: u16, voters: Vec<(MemberId, Contact)>, is_dormant: bool },
     /// A rush may be beginning, and you may be invited in a moment. All that comes of it is that you check who speaks for the cell now.

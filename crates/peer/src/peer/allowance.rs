@@ -175,7 +175,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Copies(CopyTalk::CollectPart { part: Part::Piece(..), .. }) => 2,
         Message::Copies(CopyTalk::CollectPart { part: Part::Index, .. }) => 1000,
         // A look at every replica.
-        Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Clocks { .. }) => 250,
+        Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Clocks { .. } | CopyTalk::SignOfLife { .. }) => 250,
         // The same, or a few dozen questions to pass on.
         Message::Overview(OverviewTalk::Count { .. }) => 100,
         // A lineage to check, and an inventory to hash.

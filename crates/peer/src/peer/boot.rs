@@ -177,6 +177,7 @@ impl Peer {
             doors,
             visitor: None,
             announcer,
+            backups: Default::default(),
             successors: Heard::load(&world, record(Record::Successors), record(Record::Announcements)),
             allowances: Allowances::default(),
             applicant,

@@ -262,6 +262,8 @@ impl Peer {
             homestead: self.player.private().and_then(|private| self.env.game.homestead(private)),
             friends: self.friends.releases(net),
             on_backup: self.host.cells_on_backup() as u32,
+            births_wait: self.backups.births_wait.clone().filter(|_| self.host.needs_its_backup()),
+            backup_failure: self.backups.failure.clone(),
             knows_homestead: self.player.private().is_some(),
             home_is_full: !net
                 .world

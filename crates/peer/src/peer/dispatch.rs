@@ -364,6 +364,7 @@ impl Peer {
                 net.effects.push(Effect::ReadPart(Box::new(crate::io::Collector { friend: from, serial, part, inbox })))
             }
             CopyTalk::Clocks { serial } => self.host.serve_clocks(net, from, serial),
+            CopyTalk::SignOfLife { serial } => self.inquiries.seek_a_sign_of_life(&mut self.env, from, serial),
             CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
             CopyTalk::Digest { serial, cell, stretch } => self.host.serve_digest(net, from, serial, cell, stretch),
             CopyTalk::Digested { serial, digest } => self.inquiries.on_digest(net, from.id, serial, digest),

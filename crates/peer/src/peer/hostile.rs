@@ -437,7 +437,9 @@ impl Peer {
                 later(member, log.credentials().unwrap_or_default())
             }
             Lie::Invite => invite(Vec::new(), vec![me]),
-            Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell, account: Box::default() }),
+            Lie::Prepare(child) => {
+                Message::Seat(child, SeatTalk::Prepare { parent: cell, account: Box::default(), is_dormant: false })
+            }
             Lie::Wake(child, voters) => Message::Seat(
                 child,
                 SeatTalk::Wake { parent: cell, era: Default::default(), rules: 0, voters, is_dormant: false },

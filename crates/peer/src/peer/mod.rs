@@ -85,6 +85,7 @@ pub struct Peer {
     visitor: Option<Box<visitor::Visitor>>,
     announcer: Option<Box<Announcer>>,
     successors: Heard,
+    backups: succession::BackupNews,
     allowances: Allowances,
     applicant: Option<Box<Applicant>>,
     gate: Gate,
@@ -198,6 +199,9 @@ impl Peer {
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
             Input::CellRestored(restored) => self.host.on_restored(&mut self.env, restored),
+            Input::BackupOpened(cells) => self.host.on_backup_opened(now, cells),
+            Input::BirthsWait(why) => self.backups.births_wait = why,
+            Input::BackupFailed(why) => self.backups.failure = why,
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
             Input::GamePanicked(fault) => {
                 self.env.report_fault(fault.cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault)

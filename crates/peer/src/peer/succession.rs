@@ -12,6 +12,13 @@ use crate::inquiries::{Collect, Standings, Subject};
 use crate::message::Message;
 use crate::{ClientId, Peer};
 
+/// What the shell has said of backups, for `status`.
+#[derive(Default)]
+pub(super) struct BackupNews {
+    pub births_wait: Option<String>,
+    pub failure: Option<String>,
+}
+
 impl Peer {
     /// Before the first input: it has come only to collect. It takes no seat and does not log in, so its folder can be thrown
     /// away, and another folder of the same key loses nothing by it.

@@ -1,19 +1,19 @@
 //! One backup in an archive. It is framed as a [backup file](crate::backup) is, with the pieces of images in place of chunks.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use game::Game;
 use peer::Key;
-use peer::backup::{Collection, Pieces, Terms};
+use peer::backup::{Collection, Pieces};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, DISK_VERSIONS, Hash, Map, RulesId, World};
 
 use super::Bulk;
-use crate::backup::{HEADER, manifest_in, read_at};
+use crate::backup::{HEADER, manifest_in, read_at, version_in};
 use crate::error::{At, Error};
-use crate::{RESTORING_FILE, files};
 
 pub(super) const MAGIC: [u8; 8] = *b"driftcut";
 
@@ -47,6 +47,13 @@ pub struct Dated {
 impl Dated {
     /// Checks the manifest, and nothing else.
     pub fn open(path: &Path, game: &dyn Game) -> Result<Self, Error> {
+        let dated = Self::read(path)?;
+        game.opens(dated.manifest.rules).map_err(|cause| Error::OtherRules { path: path.to_owned(), cause })?;
+        Ok(dated)
+    }
+
+    /// The same, for one who runs none of its cells.
+    pub(super) fn read(path: &Path) -> Result<Self, Error> {
         let path = &std::path::absolute(path).at(path)?;
         let (file, damaged) = (File::open(path).at(path)?, || Error::DamagedSource(path.to_owned()));
         let (start, manifest, hash) = manifest_in(&file).at(path)?.ok_or_else(damaged)?;
@@ -54,12 +61,11 @@ impl Dated {
         if Hash::of_both(&header, &manifest) != hash || !header.starts_with(&MAGIC) {
             return Err(damaged());
         }
-        let version = u16::from_le_bytes([header[MAGIC.len()], header[MAGIC.len() + 1]]);
+        let version = version_in(&header);
         if !DISK_VERSIONS.contains(&version) {
             return Err(Error::OtherVersion { path: path.to_owned(), version });
         }
         let (manifest, pieces): (Manifest, Vec<ChunkRef>) = wire::decode(&manifest).map_err(|_| damaged())?;
-        game.opens(manifest.rules).map_err(|cause| Error::OtherRules { path: path.to_owned(), cause })?;
         let (mut offsets, mut end) = (Map::default(), HEADER as u64);
         for piece in &pieces {
             offsets.insert(piece.hash, end);
@@ -91,6 +97,18 @@ impl Dated {
         Ok(())
     }
 
+    /// Those of them that are missing or damaged. Unless it `reads` them, it looks only at their lengths.
+    pub fn bad_chunks(&self, reads: bool) -> Result<BTreeSet<(CellId, Hash)>, Error> {
+        let mut bad = BTreeSet::new();
+        self.for_each_chunk(|cell, ChunkRef { hash, len }| {
+            let is_there = self.bulk.path(hash).metadata().is_ok_and(|it| it.len() == u64::from(len));
+            if !is_there || reads && self.chunk(hash).is_none() {
+                bad.insert((cell, hash));
+            }
+        })?;
+        Ok(bad)
+    }
+
     /// `None` unless the archive has a sound one.
     pub fn chunk(&self, hash: Hash) -> Option<Bytes> {
         self.bulk.read(hash)
@@ -106,23 +124,4 @@ impl Pieces for Dated {
 pub(super) fn read_piece(file: &File, offsets: &Map<Hash, u64>, name: ChunkRef) -> Option<Bytes> {
     let contents = read_at(file, *offsets.get(&name.hash)?, name.len.into()).ok()?;
     (Hash::of(&contents) == name.hash).then(|| contents.into())
-}
-
-/// In a founder's folder: the backup from which its world's dormant cells are made.
-#[derive(Serialize, Deserialize)]
-pub struct Restoring {
-    pub path: PathBuf,
-    pub hash: Hash,
-    pub terms: Terms,
-}
-
-impl Restoring {
-    pub fn read(folder: &Path) -> Result<Option<Self>, Error> {
-        files::read_triplicate(&folder.join(RESTORING_FILE))
-    }
-
-    /// Does not wait for the disk.
-    pub fn write(&self, folder: &Path) -> Result<(), Error> {
-        files::write(&folder.join(RESTORING_FILE), &files::redundant(self)).map(drop).at(folder)
-    }
 }

@@ -7,10 +7,10 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
 
 use peer::backup::{Pieces, Shelf, Snapshot};
-use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, Hash, Map};
+use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, Hash, Index, Map};
 
 use super::dated::{MAGIC, read_piece};
-use super::{Archive, Bulk, Dated, Manifest, PARTIAL, WHOLE};
+use super::{Archive, Bulk, Catalog, Dated, Manifest, PARTIAL, WHOLE};
 use crate::backup::{HEADER, trailer_of};
 use crate::error::{At, Error};
 use crate::files;
@@ -23,6 +23,7 @@ const QUEUED: usize = 16;
 
 pub struct Filling<'a> {
     archive: &'a Archive,
+    catalog: &'a Catalog,
     earlier: Option<&'a Dated>,
     bulk: Bulk,
     file: File,
@@ -44,19 +45,19 @@ fn header() -> Vec<u8> {
 
 impl Archive {
     /// Images that the `earlier` backup has are not fetched again.
-    pub fn begin<'a>(&'a self, earlier: Option<&'a Dated>) -> Result<Filling<'a>, Error> {
+    pub fn begin<'a>(&'a self, catalog: &'a Catalog, earlier: Option<&'a Dated>) -> Result<Filling<'a>, Error> {
         let (bulk, draft) = (Bulk::of(&self.dir), self.dir.join(DRAFT_FILE));
         files::write(&draft, &header()).at(&draft)?;
         let file = File::options().read(true).append(true).open(&draft).at(&draft)?;
         let start = |_| {
             let ((queue, queued), bulk) = (sync_channel::<(Hash, Bytes)>(QUEUED), bulk.clone());
             let write =
-                move || queued.iter().try_for_each(|(hash, it)| files::replace(&bulk.with(hash).path(hash), &it));
+                move || queued.iter().try_for_each(|(hash, it)| files::replace_in_backup(&bulk.path(hash), &it));
             Ok(Writer { queue, thread: thread::Builder::new().name("backup".into()).spawn(write)? })
         };
         let writers = (0..WRITERS).map(start).collect::<io::Result<_>>().at(&self.dir)?;
         let (pieces, offsets, end) = (Vec::new(), Map::default(), HEADER as u64);
-        Ok(Filling { archive: self, earlier, bulk, file, pieces, offsets, end, writers })
+        Ok(Filling { archive: self, catalog, earlier, bulk, file, pieces, offsets, end, writers })
     }
 }
 
@@ -74,7 +75,11 @@ impl Filling<'_> {
     pub fn finish(mut self, manifest: &Manifest, date: &str) -> Result<PathBuf, Error> {
         self.wait_for_writers()?;
         let dir = &self.archive.dir;
-        let path = dir.join(date).with_added_extension(if manifest.is_whole { WHOLE } else { PARTIAL });
+        // A clock may show the same date twice.
+        let names = [date.to_owned()].into_iter().chain((2..).map(|nth| format!("{date}_{nth}")));
+        let mut paths =
+            names.map(|it| dir.join(it).with_added_extension(if manifest.is_whole { WHOLE } else { PARTIAL }));
+        let path = paths.find(|it| !it.exists()).expect("names do not run out");
         let manifest = wire::encode(&(manifest, &self.pieces));
         let mut finish = || {
             (0..=u8::MAX).try_for_each(|first| os::sync_dir(&self.bulk.dir(first)))?;
@@ -119,6 +124,10 @@ impl Shelf for Filling<'_> {
 
     fn earlier_copies(&self, cell: CellId) -> Vec<Snapshot> {
         self.earlier.map(|it| it.manifest.collection.copies_of(cell, it)).unwrap_or_default()
+    }
+
+    fn earlier_ends(&self, cell: CellId) -> Vec<Index> {
+        self.catalog.backups.iter().filter_map(|it| it.extent.end_of(cell)).collect()
     }
 
     fn has_chunk(&self, name: ChunkRef) -> bool {

@@ -9,27 +9,34 @@
 //! successor/                   an archive of its own, once the world has been succeeded
 //! ```
 //!
+//! The dates in the names are for people. Backups are ordered by what they hold (`catalog`).
+//!
 //! A chunk counts only if it reads back with its hash. So a backup that was killed, or ran out of room, leaves nothing to clear
 //! up, and the next one has that much less to fetch.
 
+mod catalog;
 mod dated;
 mod filling;
+mod restoring;
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 
-use game::Game;
-use wire::{Bytes, ChunkRef, Hash, World};
+use wire::{Bytes, Hash, World};
 
-pub use self::dated::{Dated, Manifest, Restoring};
+pub use self::catalog::{Catalog, Choice, PassedOver};
+pub use self::dated::{Dated, Manifest};
 pub use self::filling::Filling;
+pub use self::restoring::{Cradle, Restoring};
 use crate::error::{At, Error};
 use crate::{CHUNKS_DIR, Chunks, files};
 
 const LABEL_FILE: &str = "driftmoor-backups";
 const SUCCESSOR_DIR: &str = "successor";
 const KEPT: &str = "kept";
+/// Ends the name of a backup for the moment before it is deleted.
+const PRUNED: &str = "pruned";
 const WHOLE: &str = "cut";
 const PARTIAL: &str = "partial";
 
@@ -56,6 +63,10 @@ impl Bulk {
         Chunks::in_dir(self.dir(hash.0[0]))
     }
 
+    fn path(&self, hash: Hash) -> PathBuf {
+        self.with(hash).path(hash)
+    }
+
     /// `None` unless it has a sound one.
     pub fn read(&self, hash: Hash) -> Option<Bytes> {
         self.with(hash).read(hash).ok()?
@@ -70,26 +81,25 @@ impl Archive {
     }
 
     /// The archive in `dir`, and then that of each successor.
-    fn generations(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    pub fn generations(dir: &Path) -> impl Iterator<Item = PathBuf> {
         let all = std::iter::successors(Some(dir.to_owned()), |it| Some(it.join(SUCCESSOR_DIR)));
         all.take_while(|it| it.join(LABEL_FILE).is_file())
     }
 
-    /// Where the backups of `world` go, given `dir`. A successor's go below its ancestor's, on which it may still rest.
-    pub fn place_of(dir: &Path, world: &World) -> PathBuf {
-        let all = Vec::from_iter(Self::generations(dir));
-        let place = |id: Hash| {
-            let id = id.to_string();
-            all.iter().find(|it| fs::read_to_string(it.join(LABEL_FILE)).is_ok_and(|label| label.trim_end() == id))
-        };
-        let below = || world.ancestor.and_then(|it| place(it.id)).and(all.last()).map(|it| it.join(SUCCESSOR_DIR));
-        place(world.id()).cloned().or_else(below).unwrap_or_else(|| dir.to_owned())
+    /// Whether the label names that world, or was cut short before it could name another.
+    fn is_of(dir: &Path, world: Hash) -> bool {
+        fs::read_to_string(dir.join(LABEL_FILE)).is_ok_and(|label| world.to_string().starts_with(label.trim_end()))
     }
 
-    /// That of the latest world of which `dir` has a whole backup, or else `dir`.
-    pub fn latest_in(dir: &Path) -> PathBuf {
-        let has_one = |it: &PathBuf| Self::list(it).iter().any(|backup| Self::is_whole(backup));
-        Self::generations(dir).filter(has_one).last().unwrap_or_else(|| dir.to_owned())
+    /// Where the backups of the `world` in a data `folder` go, given `dir`. A successor's go below its ancestors', on which it
+    /// may still rest. A world that only has another's islands is no successor of it.
+    pub fn place_of(dir: &Path, folder: &Path, world: &World) -> PathBuf {
+        let all = Vec::from_iter(Self::generations(dir));
+        let place = |id: Hash| all.iter().find(|it| Self::is_of(it, id));
+        let mut ancestors = crate::ancestors::left_worlds(folder);
+        ancestors.extend(world.ancestor.filter(|it| it.root.is_some()).map(|it| it.id));
+        let below = || ancestors.into_iter().find_map(place).and(all.last()).map(|it| it.join(SUCCESSOR_DIR));
+        place(world.id()).cloned().or_else(below).unwrap_or_else(|| dir.to_owned())
     }
 
     /// It makes one of an empty folder, or where there is nothing yet.
@@ -111,14 +121,20 @@ impl Archive {
         lock.read_to_string(&mut found).at(&label)?;
         // A crash may have cut it short.
         let rest = id.strip_prefix(found.trim_end()).ok_or_else(|| Error::OthersArchive(dir.to_owned()))?;
-        lock.write_all(rest.as_bytes()).and_then(|()| lock.sync_data()).at(&label)?;
+        lock.write_all(rest.as_bytes()).and_then(|()| os::sync_backup(&lock)).at(&label)?;
         let bulk = Bulk::of(dir);
         os::create_private_dir(&bulk.0).at(dir)?;
         (0..=u8::MAX).try_for_each(|first| Chunks::in_dir(bulk.dir(first)).recover()).at(dir)?;
+        // A kill may have come before a look at its pin.
+        for path in fs::read_dir(dir).at(dir)?.flatten().map(|it| it.path()) {
+            if path.extension().is_some_and(|it| it == PRUNED) {
+                os::rename(&path, &path.with_extension("")).at(&path)?;
+            }
+        }
         Ok(Self { dir: dir.to_owned(), _lock: lock })
     }
 
-    /// The backups in an archive, the latest first.
+    /// The backups in an archive, the last name first. Only a [`Catalog`] knows which is the latest.
     pub fn list(dir: &Path) -> Vec<PathBuf> {
         let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
         let mut all = Vec::from_iter(paths.filter(|it| it.extension().is_some_and(|it| it == WHOLE || it == PARTIAL)));
@@ -135,7 +151,7 @@ impl Archive {
     pub fn pin(backup: &Path) -> Result<PathBuf, Error> {
         let marker = backup.with_added_extension(KEPT);
         let words = "A successor world's cells are born from this backup. Delete this file once `status` there no longer names it.\n";
-        files::replace(&marker, words.as_bytes()).at(&marker)?;
+        files::replace_in_backup(&marker, words.as_bytes()).at(&marker)?;
         marker.parent().map_or(Ok(()), os::sync_dir).at(&marker)?;
         Ok(marker)
     }
@@ -144,63 +160,20 @@ impl Archive {
         backup.with_added_extension(KEPT).exists()
     }
 
-    /// The backup that `path` means: itself, or the latest whole one of an archive's latest world, or else its latest.
+    /// See [`Choice::of`].
     pub fn choose(path: &Path) -> Result<PathBuf, Error> {
-        if !path.is_dir() {
-            return Ok(path.to_owned());
-        }
-        Self::choose_in(&Self::latest_in(path))
+        Choice::of(path, None).map(|it| it.path)
     }
 
-    fn choose_in(path: &Path) -> Result<PathBuf, Error> {
-        let all = Self::list(path);
-        all.iter()
-            .find(|it| Self::is_whole(it))
-            .or(all.first())
-            .cloned()
-            .ok_or_else(|| Error::Unfinished(path.to_owned()))
-    }
-
-    /// The one that the next backup follows. Those that are damaged are set aside, and returned under their new names.
-    pub fn predecessor(&self, game: &dyn Game) -> Result<(Option<Dated>, Vec<PathBuf>), Error> {
-        let mut damaged = Vec::new();
-        while let Ok(path) = Self::choose_in(&self.dir) {
-            match Dated::open(&path, game) {
-                Err(Error::DamagedSource(_)) => {
-                    os::rename(&path, damaged.push_mut(path.with_added_extension(files::DAMAGED))).at(&path)?
-                }
-                opened => return Ok((Some(opened?), damaged)),
-            }
+    /// The backups that the next one follows. Those that are damaged are set aside, and listed under their new names.
+    pub fn catalog(&self) -> Result<Catalog, Error> {
+        let mut catalog = Catalog::of(&self.dir)?;
+        catalog.damaged.retain(|it| !Self::is_pinned(it));
+        for path in &mut catalog.damaged {
+            let aside = path.with_added_extension(files::DAMAGED);
+            os::rename(path, &aside).at(path)?;
+            *path = aside;
         }
-        Ok((None, damaged))
-    }
-
-    /// Deletes all but so many whole backups, of which the one just `saved` is one if it is whole. Then deletes the chunks
-    /// that none of the rest names. Those that are [pinned](Self::pin) stay besides.
-    pub fn prune(&self, game: &dyn Game, saved: &Path, keep: usize) -> Result<(), Error> {
-        let (mut kept, mut room) = (vec![saved.to_owned()], keep.saturating_sub(usize::from(Self::is_whole(saved))));
-        let (pinned, others): (Vec<_>, Vec<_>) =
-            Self::list(&self.dir).into_iter().filter(|it| it != saved).partition(|it| Self::is_pinned(it));
-        for path in others {
-            // Of partial backups, each may be the last to have some cell. Only a whole one makes them needless.
-            let stays = if Self::is_whole(&path) { room > 0 } else { !Self::is_whole(saved) && kept.len() <= keep };
-            room -= usize::from(stays && Self::is_whole(&path));
-            if stays { kept.push(path) } else { fs::remove_file(&path).at(&path)? }
-        }
-        os::sync_dir(&self.dir).at(&self.dir)?;
-        let mut named = Vec::new();
-        for path in kept.into_iter().chain(pinned) {
-            Dated::open(&path, game)?.for_each_chunk(|_, chunk| named.push(chunk.hash.short()))?;
-            named.sort_unstable();
-            named.dedup();
-        }
-        let bulk = Bulk::of(&self.dir);
-        for chunks in (0..=u8::MAX).map(|first| Chunks::in_dir(bulk.dir(first))) {
-            let is_needless = |chunk: &ChunkRef| named.binary_search(&chunk.hash.short()).is_err();
-            for chunk in chunks.list().at(&self.dir)?.into_iter().filter(is_needless) {
-                chunks.erase(chunk.hash).at(&self.dir)?;
-            }
-        }
-        Ok(())
+        Ok(catalog)
     }
 }

@@ -325,6 +325,8 @@ mod tests {
             homestead: None,
             knows_homestead: false,
             on_backup: 0,
+            births_wait: None,
+            backup_failure: None,
             friends: Vec::new(),
             chunk_bytes: 0,
             uplink: protocol::Uplink { kbit: Some(10_000), is_shared: false, sent: Default::default() },

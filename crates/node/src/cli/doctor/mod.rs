@@ -75,7 +75,7 @@ async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
                 None => diagnosis::reach(&status, &others, profile.listen, reader),
             });
             findings.extend(diagnosis::narrow_paths(&status));
-            findings.extend(crate::backup::archive::last_failure(dir).map(|words| Finding::problem("Backup", words)));
+            findings.extend(super::status::backup_troubles(&status).map(|words| Finding::problem("Backup", words)));
             findings.extend(diagnosis::dht(&status, reader).filter(|_| !is_offline));
             // What was measured in company says nothing of a line on which nobody answers.
             findings.extend(silence.is_none().then(|| diagnosis::uplink(&status, reader)));

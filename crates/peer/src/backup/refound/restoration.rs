@@ -10,7 +10,7 @@ use game::{Effects, Game, Loss};
 use wire::{Bytes, CellId, ChunkRef, Order, PlayerId, Tick, World};
 
 use super::{Body, Cells, Losses, NewWorld, with_records};
-use crate::backup::{Collection, Pieces, Survey, UnreadableCell};
+use crate::backup::{Collection, Pieces, Snapshot, Survey, UnreadableCell};
 use crate::cell::{Invites, State, tree};
 use crate::io::RestoredCell;
 
@@ -74,10 +74,18 @@ impl<'a, P: Pieces> Restoration<'a, P> {
         self.collection.roll.order.clone().filter(|it| it.supersedes(rank, &self.old)).or(knows)
     }
 
-    /// `world` is a [successor](World::succeeded_by) of the old one.
-    pub fn found(&self, world: World, order: Option<Order>) -> Result<NewWorld, UnreadableCell> {
-        let (all, losses) = (self.cells(), self.losses());
-        let parents = BTreeSet::from_iter(all.iter().filter_map(|&cell| tree::parent(cell)).chain([tree::ROOT]));
+    /// Those that a successor may leave dormant.
+    pub fn leaves(&self) -> BTreeSet<CellId> {
+        let all = self.cells();
+        &all - &BTreeSet::from_iter(all.iter().filter_map(|&cell| tree::parent(cell)).chain([tree::ROOT]))
+    }
+
+    /// `world` is a [successor](World::succeeded_by) of the old one. The cell of the moderators' `inbox` is made at once, since
+    /// no backup has that.
+    pub fn found(&self, world: World, order: Option<Order>, inbox: Option<CellId>) -> Result<NewWorld, UnreadableCell> {
+        let (mut dormant, losses) = (self.leaves(), self.losses());
+        dormant.retain(|&cell| Some(cell) != inbox);
+        let awake = &self.cells() - &dormant;
         let mut new = NewWorld {
             world,
             avatars: self.collection.roll.places.clone(),
@@ -88,7 +96,7 @@ impl<'a, P: Pieces> Restoration<'a, P> {
             follows_a_loss: false,
             lacking: BTreeSet::new(),
             cells: BTreeMap::new(),
-            dormant: &all - &parents,
+            dormant,
             lists_details: false,
             versions: BTreeMap::new(),
             copied: BTreeMap::new(),
@@ -96,10 +104,10 @@ impl<'a, P: Pieces> Restoration<'a, P> {
             invites: BTreeMap::new(),
             stored: BTreeMap::new(),
         };
-        for &cell in &parents {
+        for &cell in &awake {
             let Made { mut state, old_invites, stored } = self.make(cell, world, new.order.as_ref())?;
             let born =
-                parents.range(CellId(tree::children(&world, cell).start)..CellId(tree::children(&world, cell).end));
+                awake.range(CellId(tree::children(&world, cell).start)..CellId(tree::children(&world, cell).end));
             state.children.extend(born.map(|&child| (child, Default::default())));
             new.cells.insert(cell, state);
             new.invites.insert(cell, old_invites);
@@ -128,6 +136,18 @@ impl<'a, P: Pieces> Restoration<'a, P> {
         let with_contents = |name| Some((name, stored.get(&name).cloned().or_else(|| read(name))?));
         let contents = chunks.to_vec().into_iter().filter_map(with_contents).collect();
         Ok(RestoredCell { cell, state, chunks, tick, contents })
+    }
+
+    /// The same as a copy from before its birth, with the contents of the chunks that the backup has only in its entries.
+    pub fn first_copy(
+        &self,
+        cell: CellId,
+        terms: &Terms,
+    ) -> Result<(Snapshot, Vec<(ChunkRef, Bytes)>), UnreadableCell> {
+        let RestoredCell { state, chunks, contents, .. } = self.restore(cell, terms, Duration::ZERO, |_| None)?;
+        let (index, epoch, chain, openings, epoch_history) = Default::default();
+        let checkpoint = group::Checkpoint { index, epoch, chain, openings, epoch_history, state, chunks };
+        Ok((Snapshot { cell, checkpoint, entries: Vec::new(), committed: 0, openings: None }, contents))
     }
 
     /// For a judge: the cell in the cut, if that has it, and in a successor.

@@ -100,8 +100,12 @@ impl Host {
                 }
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling));
             }
-            SeatTalk::Prepare { parent, .. } if willing && is_in && tree::parent(cell) == Some(parent) => {
-                self.seats.prepare(env, cell, parent, from)
+            SeatTalk::Prepare { parent, is_dormant, .. } if willing && is_in && tree::parent(cell) == Some(parent) => {
+                if is_dormant {
+                    self.prepare_dormant(env, from, cell)
+                } else {
+                    self.seats.prepare(env, cell, parent, from)
+                }
             }
             SeatTalk::Wake { parent, era, rules, voters, is_dormant }
                 if tree::parent(cell) == Some(parent)

@@ -21,7 +21,7 @@ use protocol::Limit;
 use wire::{CellId, ChunkRef, Epoch, Index, Map, PeerId, Time};
 
 use crate::Limits;
-use crate::cell::{Command, Proposal, Recall};
+use crate::cell::{Command, Cut, Proposal, Recall};
 use crate::chunks::Chunks;
 use crate::env::Env;
 use crate::host::Host;
@@ -217,6 +217,16 @@ impl Host {
             self.hand_over(&mut env.net, cell);
         }
         is_brimful
+    }
+
+    /// A cut's number spreads with every crossing, and brings each cell an image. Refusing it only makes a backup take the logs.
+    pub(in crate::host) fn has_no_room_for_cut(&self, env: &Env, cell: CellId, cut: Cut) -> bool {
+        let is_new =
+            |it: &Replica| it.group.config().voters().count() <= 2 && it.state().is_none_or(|it| it.cut() < cut);
+        let images = || self.replicas.values().map(|it| Limits::on_disk(records(it) / LOG_COPIES)).sum();
+        self.allowance.limits.disk.is_some()
+            && self.replicas.get(&cell).is_some_and(|it| is_new(it))
+            && self.is_brimful(&env.chunks, images())
     }
 
     fn has_no_room_for_crossing(&self, env: &Env, cell: CellId, action: &[u8]) -> bool {

@@ -6,7 +6,9 @@
 //!
 //! The manifest lists the chunks in order, and each is checked against its name, so no byte goes unchecked. It has the
 //! world's secret, as an invite does, and nobody's key. It may end with the records that a successor would
-//! [inherit](Sharing), and then with the [`Damage`] of the folder that it was made from.
+//! [inherit](peer::succession::Sharing), and then with the [`Damage`] of the folder that it was made from.
+
+mod source;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -16,16 +18,13 @@ use std::path::{Path, PathBuf};
 use game::Game;
 use os::Positioned;
 use peer::Key;
-use peer::backup::{Reached, Salvage, Snapshot};
-use peer::succession::{Sharing, Witnessed};
+use peer::backup::{Reached, Snapshot};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, RulesId, World};
 
-use crate::archive::{Archive, Bulk, Dated};
+pub use self::source::Source;
 use crate::error::{At, Error};
-use crate::log::salvage::{self, Remains};
-use crate::{CHUNKS_DIR, COPIES_DIR, DAMAGED_DIR, KEY_FILE, LOCK_FILE, LOG_FILE, PROFILE_FILE};
-use crate::{Chunks, Copies, Records, files, log, read_profile};
+use crate::{CHUNKS_DIR, COPIES_DIR, DAMAGED_DIR, KEY_FILE, LOCK_FILE, LOG_FILE, PROFILE_FILE, files};
 
 const MAGIC: [u8; 8] = *b"driftbak";
 pub(crate) const HEADER: usize = MAGIC.len() + 2;
@@ -59,26 +58,6 @@ pub(crate) struct Manifest {
     chunks: Vec<ChunkRef>,
 }
 
-/// Copies of one world's cells: a backup file, or a data folder whose peer may be running. It is only read.
-pub struct Source {
-    pub world: World,
-    pub snapshots: Vec<Snapshot>,
-    /// How many of those, from the first on, are not from a damaged log.
-    pub sound_snapshots: usize,
-    /// Those of its peer's own records that a successor would [inherit](Sharing).
-    pub own_records: Vec<(Key, Bytes)>,
-    /// Only a source that was [salvaged](Self::salvage) has any, or a backup of one.
-    pub damage: Vec<Damage>,
-    /// A backup has none of that.
-    pub witnessed: Witnessed,
-    /// One of an archive's backups, until its images have been [loaded](Self::load_images) into `snapshots`.
-    pub dated: Option<Dated>,
-    /// It is a backup that says so of itself.
-    pub is_partial: bool,
-    path: PathBuf,
-    chunks: Shelf,
-}
-
 /// A log of which not all could be read.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Damage {
@@ -93,186 +72,6 @@ impl Damage {
     pub fn without_folder(self) -> Self {
         Self { log: self.log.file_name().unwrap_or_default().to_string_lossy().into_owned().into(), ..self }
     }
-}
-
-enum Shelf {
-    /// Where each chunk begins, and its length.
-    File(File, BTreeMap<Hash, (u64, u32)>),
-    Folder([Chunks; 2]),
-    Archive(Bulk),
-}
-
-impl Shelf {
-    fn of(folder: &Path) -> Self {
-        Self::Folder([Chunks::of(folder), Copies::of(folder).chunks()])
-    }
-}
-
-impl Source {
-    /// All of a file is checked at once. A folder's or an archive's damaged or unreadable chunks count as missing.
-    pub fn open(path: &Path, game: &dyn Game) -> Result<Self, Error> {
-        if Archive::is_at(path) {
-            return Self::open_dated(&Archive::choose(path)?, game);
-        }
-        if !path.metadata().at(path)?.is_dir() {
-            return Self::open_file(path, game);
-        }
-        Self::open_folder(path, world_in(path, game)?, log::read_whole(path)?)
-    }
-
-    /// The same, but it takes whatever can be read of a folder's damaged log, and of those that were set aside.
-    pub fn salvage(path: &Path, game: &dyn Game) -> Result<Self, Error> {
-        if Archive::is_at(path) {
-            return Self::open(path, game);
-        }
-        let (source, own) = match Self::open(path, game) {
-            Err(Error::DamagedSource(log)) if path.is_dir() => {
-                (Self::open_folder(path, world_in(path, game)?, Records::default())?, Some(log))
-            }
-            opened => (opened?, None),
-        };
-        source.with_remains_of(salvage::set_aside_in(path).chain(own))
-    }
-
-    fn with_remains_of(mut self, logs: impl IntoIterator<Item = PathBuf>) -> Result<Self, Error> {
-        for log in logs {
-            let remains = Remains::of(&log).at(&log)?;
-            let Salvage { snapshots, reached } = remains.salvage();
-            self.snapshots.extend(snapshots);
-            self.own_records.extend(remains.own_records());
-            self.witnessed.add_damaged_log(&Vec::from_iter(remains.records().0));
-            self.damage.push(Damage { log, unreadable_bytes: remains.unreadable, reached });
-        }
-        Ok(self)
-    }
-
-    fn open_folder(path: &Path, world: World, records: Records) -> Result<Self, Error> {
-        let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
-        let snapshots = Vec::from_iter(peer::stored::copies(&records).chain(copies.snapshots().at(path)?));
-        let own_records = Sharing::Private.select(records.iter().chain(&copies.clocks()));
-        Ok(Self {
-            world,
-            sound_snapshots: snapshots.len(),
-            snapshots,
-            own_records,
-            damage: Vec::new(),
-            witnessed: Witnessed::of(&records),
-            dated: None,
-            is_partial: false,
-            path: path.to_owned(),
-            chunks: Shelf::of(path),
-        })
-    }
-
-    fn open_dated(path: &Path, game: &dyn Game) -> Result<Self, Error> {
-        let dated = Dated::open(path, game)?;
-        dated.check_images()?;
-        Ok(Self {
-            world: dated.manifest.world,
-            snapshots: Vec::new(),
-            sound_snapshots: 0,
-            own_records: dated.manifest.own_records.clone(),
-            damage: Vec::new(),
-            witnessed: Witnessed::default(),
-            is_partial: !dated.manifest.is_whole,
-            path: path.to_owned(),
-            chunks: Shelf::Archive(dated.bulk.clone()),
-            dated: Some(dated),
-        })
-    }
-
-    pub fn load_images(&mut self) -> Result<(), Error> {
-        if let Some(dated) = self.dated.take() {
-            self.snapshots = dated.manifest.collection.snapshots(&dated).collect::<Result<_, _>>()?;
-            self.sound_snapshots = self.snapshots.len();
-        }
-        Ok(())
-    }
-
-    /// Adds the images of the last cuts that a folder's replicas keep.
-    pub fn add_kept_images(&mut self, game: &'static dyn Game) {
-        let read = |hash| self.chunk(hash).ok()?;
-        let images = self.snapshots.iter().flat_map(|it| it.images(game, &self.world, read));
-        let images = BTreeMap::from_iter(images.map(|it| ((it.cell, it.tip()), it)));
-        self.snapshots.extend(images.into_values());
-    }
-
-    /// For a folder, whose chunks are read only when they are asked for.
-    pub fn has_moved_to(&mut self, path: &Path) {
-        (self.path, self.chunks) = (path.to_owned(), Shelf::of(path));
-    }
-
-    fn open_file(path: &Path, game: &dyn Game) -> Result<Self, Error> {
-        let file = File::open(path).at(path)?;
-        let (len, damaged) = (file.metadata().at(path)?.len(), || Error::DamagedSource(path.to_owned()));
-        let header = read_at(&file, 0, len.min(HEADER as u64)).at(path)?;
-        if !is_backup(&file) {
-            return Err(Error::NoBackup(path.to_owned()));
-        }
-        let (start, manifest, hash) = manifest_in(&file).at(path)?.ok_or_else(damaged)?;
-        if Hash::of_both(&header, &manifest) != hash {
-            return Err(damaged());
-        }
-        let version = u16::from_le_bytes([header[MAGIC.len()], header[MAGIC.len() + 1]]);
-        if !DISK_VERSIONS.contains(&version) {
-            return Err(Error::OtherVersion { path: path.to_owned(), version });
-        }
-        let (Manifest { rules: found, world, snapshots, chunks }, own_records, damage) = wire::decode(&manifest)
-            .or_else(|_| wire::decode(&manifest).map(|(it, records)| (it, records, Vec::new())))
-            .or_else(|_| wire::decode(&manifest).map(|it| (it, Vec::new(), Vec::new())))
-            .map_err(|_| damaged())?;
-        game.opens(found).map_err(|cause| Error::OtherRules { path: path.to_owned(), cause })?;
-        let (mut places, mut offset) = (BTreeMap::new(), HEADER as u64);
-        for ChunkRef { hash, len } in chunks {
-            if offset + u64::from(len) > start || Hash::of(&read_at(&file, offset, len.into()).at(path)?) != hash {
-                return Err(damaged());
-            }
-            places.insert(hash, (offset, len));
-            offset += u64::from(len);
-        }
-        if offset != start || world.width == 0 || world.cells == 0 {
-            return Err(damaged());
-        }
-        Ok(Self {
-            world,
-            sound_snapshots: snapshots.len(),
-            snapshots,
-            own_records,
-            damage,
-            witnessed: Witnessed::default(),
-            dated: None,
-            is_partial: false,
-            path: path.to_owned(),
-            chunks: Shelf::File(file, places),
-        })
-    }
-
-    /// Gives a folder's sound chunk a second name among `others`, so that it takes no more room. Says whether it could.
-    pub fn share_chunk(&self, hash: Hash, others: &Chunks) -> bool {
-        let Shelf::Folder(all) = &self.chunks else { return false };
-        let sound = all.iter().find(|chunks| matches!(chunks.read(hash), Ok(Some(_))));
-        sound.is_some_and(|chunks| fs::hard_link(chunks.path(hash), others.path(hash)).is_ok())
-    }
-
-    /// `None` unless it has a sound one.
-    pub fn chunk(&self, hash: Hash) -> Result<Option<Bytes>, Error> {
-        let found = match &self.chunks {
-            Shelf::File(file, places) => {
-                let contents = places.get(&hash).map(|&(offset, len)| read_at(file, offset, len.into()));
-                contents.transpose().map(|contents| contents.filter(|it| Hash::of(it) == hash).map(Bytes::from))
-            }
-            Shelf::Folder(all) => Ok(all.iter().find_map(|chunks| chunks.read(hash).ok()?)),
-            Shelf::Archive(bulk) => Ok(bulk.read(hash)),
-        };
-        found.at(&self.path)
-    }
-}
-
-fn world_in(folder: &Path, game: &dyn Game) -> Result<World, Error> {
-    if crate::ancestors::is_changing_worlds(folder) {
-        return Err(Error::ChangingWorlds(folder.to_owned()));
-    }
-    Ok(read_profile(folder, game)?.ok_or_else(|| Error::NoBackup(folder.to_owned()))?.world)
 }
 
 pub(crate) fn trailer_of(header: &[u8], manifest: &[u8]) -> Vec<u8> {
@@ -318,7 +117,8 @@ pub struct Draft {
     chunks: Vec<ChunkRef>,
     /// The [`ending`] of the file that it is to replace.
     replaces: Vec<u8>,
-    replaces_damaged: bool,
+    /// How the name ends under which that file stays, if it is not simply replaced.
+    keeps_as: Option<String>,
 }
 
 impl Draft {
@@ -347,27 +147,27 @@ impl Draft {
         // It only shows that the draft is not abandoned.
         let _ = file.try_lock();
         let (own_records, damage, chunks) = Default::default();
-        Ok(Self { own_records, damage, file, path: path.to_owned(), draft, chunks, replaces, replaces_damaged: false })
+        Ok(Self { own_records, damage, file, path: path.to_owned(), draft, chunks, replaces, keeps_as: None })
     }
 
-    /// The backup that this would replace. A damaged one cannot be compared, so it is set aside and not replaced.
+    /// The backup that this would replace. One that is damaged, or of an earlier release, stays under another name.
     pub fn predecessor(&mut self, game: &dyn Game) -> Result<Option<Source>, Error> {
         if files::if_found(self.path.metadata()).at(&self.path)?.is_none_or(|file| file.len() == 0) {
             return Ok(None);
         }
         match Source::open_file(&self.path, game) {
             Err(Error::DamagedSource(_)) => {
-                self.replaces_damaged = true;
+                self.keeps_as = Some(files::DAMAGED.into());
                 Ok(None)
             }
             Err(Error::OtherVersion { .. } | Error::OtherRules { .. }) => Err(Error::OthersBackup(self.path.clone())),
-            // Whoever goes back to that release has no other.
-            Ok(Source { chunks: Shelf::File(ref file, _), .. })
-                if read_at(file, 0, HEADER as u64).at(&self.path)? != header() =>
-            {
-                Err(Error::OthersBackup(self.path.clone()))
+            opened => {
+                let header = File::open(&self.path).and_then(|it| read_at(&it, 0, HEADER as u64)).at(&self.path)?;
+                // Whoever goes back to that release has no other.
+                self.keeps_as =
+                    (version_in(&header) != DISK_VERSION).then(|| format!("format-{}", version_in(&header)));
+                opened.map(Some)
             }
-            opened => opened.map(Some),
         }
     }
 
@@ -395,8 +195,8 @@ impl Draft {
             if ending(&self.path)? != self.replaces {
                 return Ok(Err(Error::Overtaken(self.path.clone())));
             }
-            if self.replaces_damaged {
-                keep_damaged(&self.path)?;
+            if let Some(ending) = &self.keeps_as {
+                keep_as(&self.path, ending)?;
             }
             if files::if_found(os::rename(&self.draft, &self.path))?.is_none() {
                 return Ok(Err(Error::DraftRemoved(self.path.clone())));
@@ -415,14 +215,14 @@ impl Drop for Draft {
 }
 
 /// Gives a file a second name that is free. It keeps its own, since by now that may be a rival's sound backup.
-fn keep_damaged(path: &Path) -> io::Result<()> {
+fn keep_as(path: &Path, ending: &str) -> io::Result<()> {
     let copy_to = |name: &Path| {
         let (mut from, mut to) = (File::open(path)?, File::create_new(name)?);
         to.set_permissions(from.metadata()?.permissions())?;
         io::copy(&mut from, &mut to).and_then(|_| os::sync_backup(&to))
     };
-    let numbered = (2..).map(|number| format!("{}.{number}", files::DAMAGED));
-    let names = [files::DAMAGED.to_owned()].into_iter().chain(numbered).map(|it| path.with_added_extension(it));
+    let numbered = (2..).map(|number| format!("{ending}.{number}"));
+    let names = [ending.to_owned()].into_iter().chain(numbered).map(|it| path.with_added_extension(it));
     let mut tries = names.map(|name| fs::hard_link(path, &name).or_else(|_| copy_to(&name)));
     let is_taken = |tried: &io::Result<()>| tried.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::AlreadyExists);
     files::if_found(tries.find(|tried| !is_taken(tried)).unwrap_or(Ok(()))).map(drop)
@@ -459,6 +259,10 @@ fn ending(path: &Path) -> io::Result<Vec<u8>> {
     let Some(file) = files::if_found(File::open(path))? else { return Ok(Vec::new()) };
     let len = file.metadata()?.len();
     read_at(&file, len.saturating_sub(TRAILER as u64), len.min(TRAILER as u64))
+}
+
+pub(crate) fn version_in(header: &[u8]) -> u16 {
+    u16::from_le_bytes([header[MAGIC.len()], header[MAGIC.len() + 1]])
 }
 
 fn header() -> Vec<u8> {
@@ -523,7 +327,7 @@ mod tests {
             fs::write(&path, "damaged").unwrap();
             let keep = || {
                 start.wait();
-                keep_damaged(&path).unwrap();
+                keep_as(&path, files::DAMAGED).unwrap();
             };
             std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(keep)));
             assert_eq!(fs::read(path.with_added_extension(files::DAMAGED)).unwrap(), b"damaged");

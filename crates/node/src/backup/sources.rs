@@ -1,0 +1,197 @@
+//! Reading all that a new world is to be made of, and what of that the world would leave out.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use game::Game;
+use peer::backup::{MAX_COPIED_CELLS, NewWorld, Snapshot, Survey};
+use peer::succession::order_in;
+use store::{Archive, Cradle, Dated, PassedOver, Source};
+use wire::{CellId, Hash, Order};
+
+use super::refound::{Leeway, MAX_MERGED_CELLS};
+use super::some_of;
+use crate::words::text::{Sheet, wrap};
+
+pub struct Sources {
+    pub all: Vec<Source>,
+    /// The game's rules panic on the last entries of these cells, which are left out.
+    pub halted: BTreeSet<CellId>,
+    /// In a sentence, what is lacking of the cells that rest on the old world's own backup.
+    pub dormant: Option<String>,
+}
+
+/// Whether it is too large to be compared with other copies, which would hardly move its cut on.
+fn stands_alone(Dated { manifest, .. }: &Dated) -> bool {
+    let most =
+        if manifest.collection.avatars() > super::copies::MAX_AVATARS { MAX_MERGED_CELLS } else { MAX_COPIED_CELLS };
+    manifest.collection.tips().len() > most
+}
+
+/// The latest backup that stands alone.
+pub fn foundation(sources: &[Source]) -> Option<&Dated> {
+    let all = sources.iter().filter_map(|it| it.dated.as_ref());
+    all.max_by_key(|it| peer::backup::Extent::of(&it.manifest.collection).rank())
+}
+
+pub fn check_rules(game: &dyn Game, order: Option<&Order>) -> Result<()> {
+    if let Some(Err(cause)) = order.map(|order| game.opens(order.rules())) {
+        bail!("that world's last order needs another release: {cause}. Nothing was changed");
+    }
+    Ok(())
+}
+
+impl Sources {
+    /// Reads and checks everything, but the chunks of folders. A source is left [`dated`](Source::dated) if it is to stand alone.
+    pub fn read(game: &'static dyn Game, paths: &[PathBuf], leeway: Leeway) -> Result<Self> {
+        let (mut all, mut halted) = (Vec::<Source>::new(), BTreeSet::new());
+        for path in paths {
+            let mut source = match Archive::is_at(path) {
+                true => Source::open_archive(path, all.first().map(|it| &it.world), game)?,
+                false => Source::salvage(path, game)?,
+            };
+            if !leeway.backup_only && !source.dated.as_ref().is_some_and(stands_alone) {
+                source.load_images().with_context(|| format!("{} is damaged", path.display()))?;
+            }
+            source.add_kept_images(game);
+            let (path, first) = (path.display(), paths[0].display());
+            let is_alike = all.first().is_none_or(|first| first.world == source.world);
+            ensure!(is_alike, "{path} is of another world than {first}, and worlds never mix. Nothing was changed");
+            if Survey::of(game, source.world, &source.snapshots).is_err() {
+                check_rules(game, order_in(&source.world, &source.own_records).as_ref())?;
+                halted.extend(stop_at_panics(game, &mut source).iter().map(|it| it.cell));
+                Survey::of(game, source.world, &source.snapshots).with_context(|| format!("{path} is damaged"))?;
+            }
+            all.push(source);
+        }
+        let has_one = all.iter().any(|it| it.dated.is_some());
+        ensure!(has_one || !leeway.backup_only, "--backup-only needs a folder of dated backups. Nothing was changed");
+        Ok(Self { all, halted, dormant: None })
+    }
+
+    /// Makes them fit to found a world on, and adds the cells that still rest on the old world's own backup, which may have `moved`.
+    pub fn completed(mut self, game: &'static dyn Game, moved: Option<&Path>) -> Result<Self> {
+        if foundation(&self.all).is_none() {
+            for source in &mut self.all {
+                self.halted.extend(stop_at_panics(game, source).iter().map(|it| it.cell));
+            }
+            let snapshots = Vec::from_iter(self.all.iter().flat_map(|it| &it.snapshots));
+            let survey = Survey::of(game, self.all[0].world, snapshots)?;
+            let found;
+            (found, self.dormant) = dormant_cells(game, &survey, self.all.iter().map(|it| it.path.as_path()), moved);
+            self.all.extend(found);
+        }
+        Ok(self)
+    }
+
+    /// In a sentence, what `new` lacks though a source has it, or has had it. `named` are those that its founder gave.
+    pub fn left_out_of(&self, new: &NewWorld, named: &[PathBuf]) -> Option<String> {
+        let passed_over = self.all.iter().filter(|it| it.path.is_dir()).flat_map(|it| describe(&it.passed_over));
+        if let Some(all) = passed_over.reduce(|all, next| format!("{all} {next}")) {
+            return Some(format!(
+                "that folder's latest whole backup may not be the one to take. {all} Name the one that you want."
+            ));
+        }
+        if !self.halted.is_empty() {
+            let words = "A mended release would keep their last events.";
+            return Some(format!("the game's rules panic in cells {}. {words}", some_of(self.halted.iter())));
+        }
+        if self.dormant.is_some() {
+            return self.dormant.clone();
+        }
+        let backups = self.all.iter().filter(|it| named.contains(&it.path) || it.lacking_chunks.is_some());
+        for source in backups {
+            for &(cell, hash) in &new.lacking {
+                if let Some(why) = has_more_of(source, cell, hash) {
+                    return Some(format!("{} {why} chunk {hash:.16} of cell {cell}.", source.path.display()));
+                }
+            }
+        }
+        None
+    }
+}
+
+/// What a source has to do with a chunk that is in none, unless it lacked that when it was made.
+fn has_more_of(source: &Source, cell: CellId, hash: Hash) -> Option<&'static str> {
+    let newest = source.snapshots.iter().filter(|it| it.cell == cell).max_by_key(|it| it.age());
+    let is_listed = match (&source.dated, newest) {
+        (Some(_), _) => true,
+        (None, newest) => newest?.chunks().iter().any(|it| it.hash == hash),
+    };
+    if !is_listed {
+        return Some(
+            "may have writings from an open page, which later copies have sealed and lost. By itself it would keep them. They are in",
+        );
+    }
+    source.lacking_chunks.as_ref().is_some_and(|it| !it.contains(&hash)).then_some("is damaged, and no other copy has")
+}
+
+/// The cells that a `survey` misses, as far as one of these data `folders` has founded their world on a backup that has them.
+/// With a sentence, if something of them is lacking.
+pub fn dormant_cells<'a>(
+    game: &'static dyn Game,
+    survey: &Survey,
+    folders: impl Iterator<Item = &'a Path>,
+    moved: Option<&Path>,
+) -> (Option<Source>, Option<String>) {
+    let (missing, dormant) = (survey.missing(), survey.dormant());
+    if missing.is_empty() {
+        return (None, None);
+    }
+    let (source, why) = match folders.filter(|it| it.is_dir()).find_map(|it| Cradle::open(it, moved, game).transpose())
+    {
+        Some(Ok(cradle)) => {
+            (Some(Source::of_dormant(game, cradle, &missing)), "It has no readable copy of them.".into())
+        }
+        Some(Err(error)) => (None, format!("{error}. Put it back, or name its new place with --restore-from.")),
+        None => (None, "Only its founder's data folder knows that backup, so name that with --from.".into()),
+    };
+    let found = BTreeSet::from_iter(source.iter().flat_map(|it| &it.snapshots).map(|it| it.cell));
+    let (stranded, stale) = (&(&missing & &dormant) - &found, &found - &dormant);
+    let lack = if !stranded.is_empty() {
+        Some(format!(
+            "{} cells are in no copy, and may still rest on the backup that this world was founded on. {why}",
+            stranded.len()
+        ))
+    } else if !stale.is_empty() {
+        Some(format!(
+            "cells {} have run, and are only in the backup that this world was founded on.",
+            some_of(stale.iter())
+        ))
+    } else {
+        None
+    };
+    (source, lack)
+}
+
+/// Shortens the copies on which the game's rules panic, and returns them as they were.
+pub fn stop_at_panics(game: &'static dyn Game, source: &mut Source) -> Vec<Snapshot> {
+    let mut whole = Vec::new();
+    for copy in &mut source.snapshots {
+        if let Some(readable) = copy.up_to_a_panic(game, &source.world) {
+            whole.push(std::mem::replace(copy, readable));
+        }
+    }
+    whole
+}
+
+pub fn describe_halted(cells: &BTreeSet<CellId>, sheet: &mut Sheet) {
+    if !cells.is_empty() {
+        let words = "Only a mended release can read what came after that.";
+        sheet.section("PARTIAL", wrap(&format!("The game's rules panic in cells {}. {words}", some_of(cells.iter()))));
+    }
+}
+
+/// In sentences.
+pub fn describe(passed_over: &[PassedOver]) -> Vec<String> {
+    let sentence = |it: &PassedOver| match it {
+        PassedOver::HasMore(path) if Archive::is_whole(path) => {
+            format!("{} has play that it may lack.", path.display())
+        }
+        PassedOver::HasMore(path) => format!("{} is partial, but has play that it may lack.", path.display()),
+        PassedOver::Damaged(path) => format!("{} is damaged, and may be later.", path.display()),
+        PassedOver::OtherWorld(path) => format!("{} is of a related world, and may be later.", path.display()),
+    };
+    passed_over.iter().map(sentence).collect()
+}
