@@ -341,4 +341,16 @@ mod tests {
         epoch_history.trim(EpochHistory::FULL_STATE);
         assert_eq!(epoch_history.size(), EpochHistory::BESIDE_A_FULL_STATE);
     }
+
+    #[test]
+    fn a_few_epochs_of_a_history_judge_their_entries_as_all_do_and_no_others() {
+        let openings = Vec::from_iter((1..=6).map(|it| (Index(it * 10), LogHash([it as u8; 8]))));
+        let mut all = EpochHistory::default();
+        all.extend(&openings);
+        let few = all.only_of(&[Index(25), Index(30), Index(60)]);
+        for (index, &(_, opening)) in (0..70).map(Index).flat_map(|index| openings.iter().map(move |it| (index, it))) {
+            let is_kept = (20..40).contains(&index.0) || index.0 >= 60;
+            assert_eq!(few.judge(index, opening), all.judge(index, opening).filter(|_| is_kept), "{index:?}");
+        }
+    }
 }

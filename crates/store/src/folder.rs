@@ -210,6 +210,19 @@ mod tests {
     }
 
     #[test]
+    fn a_founding_that_was_killed_leaves_nothing_that_stands_in_the_way_of_the_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(dir.path()).unwrap();
+        fs::create_dir(dir.path().join(COPIES_DIR)).unwrap();
+        for name in [FOUNDING_FILE, LOG_FILE, crate::RESTORING_FILE, "copies/0"] {
+            fs::write(dir.path().join(name), "").unwrap();
+        }
+        folder.clear_unfinished_founding().unwrap();
+        assert_eq!(left_of_a_world(dir.path()), None);
+        assert!(!dir.path().join(crate::RESTORING_FILE).exists());
+    }
+
+    #[test]
     fn a_name_that_could_not_be_synced_is_made_anew() {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::lock(dir.path()).unwrap();

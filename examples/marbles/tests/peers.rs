@@ -244,3 +244,57 @@ async fn buggy_story(root: &Path) {
 async fn a_bug_in_the_rules_ends_no_peer_and_a_mended_program_resumes_the_yard() {
     tell(buggy_story).await;
 }
+
+/// Ada writes a sign at home, and this one in the yard to the west.
+async fn with_a_sign(folder: &Path, call: &str) -> (Child, Client, [wire::CellId; 2]) {
+    let (process, ada) = start(BUGGY, folder, &["new", "--local", "--cells", "9"]).await;
+    let home = ada.scene().await.cell;
+    for action in [Action::Write("home".into()), Action::Go(Direction::West)] {
+        assert!(matches!(insist(&ada, action).await, Outcome::Saved { .. }));
+    }
+    let west = ada.until(|scene| scene.cell != home).await.cell;
+    assert!(matches!(insist(&ada, Action::Write(call.into())).await, Outcome::Saved { .. }));
+    (process, ada, [home, west])
+}
+
+async fn sign_of(client: &Client, yard: wire::CellId) -> wire::Bytes {
+    step(format!("the sign of yard {yard}"));
+    loop {
+        if let Ok(audit) = client.audit(yard).await {
+            return client.read(yard, audit.view.sign.unwrap().hash).await.unwrap();
+        }
+    }
+}
+
+async fn halted_backup_story(root: &Path) {
+    let [folder, mended, unmended, backup] = ["ada", "mended", "unmended", "backup"].map(|name| root.join(name));
+    let (mut process, _, [home, west]) = with_a_sign(&folder, "advance").await;
+    run_until(BUGGY, &folder, &["status"], "panicked").await;
+    process.kill().await.unwrap();
+    let backup = backup.to_str().unwrap();
+    assert!(run(BUGGY, &folder, &["backup", backup]).await.contains(&format!("rules panic in cells {west}")));
+
+    assert!(run(BUGGY, &unmended, &["new", "--local", "--from", backup]).await.contains("--partial"));
+    let (_process, client) = start(FIRST, &mended, &["new", "--local", "--from", backup]).await;
+    assert_eq!([sign_of(&client, home).await, sign_of(&client, west).await], ["home", "advance"]);
+}
+
+#[tokio::test]
+async fn a_halted_yard_stops_no_backup_and_a_mended_program_restores_all_of_it() {
+    tell(halted_backup_story).await;
+}
+
+async fn dormant_story(root: &Path) {
+    let (folder, heir, backups) = (root.join("ada"), root.join("heir"), format!("{}/backups/", root.display()));
+    let (_old, _, [home, west]) = with_a_sign(&folder, "salvage").await;
+    assert!(run(BUGGY, &folder, &["backup", &backups]).await.contains("Saved"));
+    let (_new, client) = start(BUGGY, &heir, &["new", "--local", "--backup-only", "--from", &backups]).await;
+    run_until(BUGGY, &heir, &["status"], &format!("Cell {west} cannot be born")).await;
+    assert!(client.status().await.unwrap().alarms.iter().any(|it| it.cell == west));
+    assert_eq!(sign_of(&client, home).await, "home");
+}
+
+#[tokio::test]
+async fn a_dormant_yard_in_which_the_rules_panic_keeps_no_other_from_being_born() {
+    tell(dormant_story).await;
+}

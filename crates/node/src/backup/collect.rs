@@ -27,6 +27,8 @@ const GLANCE: Duration = Duration::from_millis(200);
 pub struct Collected {
     pub asked: usize,
     pub inboxes: Vec<InboxCopy>,
+    /// How far the cells that still run had got. Their copies up to there came with their chunks.
+    pub running: BTreeMap<CellId, Tip>,
     /// Each friend that has not given all, and the cells of which it has or may have a later copy.
     shortfalls: BTreeMap<PeerId, (Shortfall, BTreeSet<CellId>)>,
     /// Each friend that has given copies beyond what their cells have, though those run.
@@ -115,7 +117,7 @@ pub async fn collect(
         }
     }
 
-    let Collection { mut draft, snapshots, listings, .. } = all;
+    let Collection { mut draft, snapshots, listings, running, .. } = all;
     let mut inboxes = Vec::new();
     for (friend, index) in listings {
         inboxes.extend(index.inbox);
@@ -123,7 +125,7 @@ pub async fn collect(
     }
     draft.own_records.extend(ask_own::<Option<_>>(client, Collect::Lineage).await?);
     draft.finish(game.id(), sources[0].world, snapshots)?;
-    Ok(Collected { asked, inboxes, shortfalls, false_copies })
+    Ok(Collected { asked, inboxes, running, shortfalls, false_copies })
 }
 
 struct Collection<'a> {

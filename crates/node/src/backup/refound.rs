@@ -197,7 +197,7 @@ impl Refounding {
     /// In sentences, what its founder must agree to first. `named` are the backups and folders that were given.
     pub fn objection(&self, named: &[PathBuf], leeway: Leeway) -> Option<String> {
         let NewWorld { losses, set_back_by, is_partial, .. } = &self.new;
-        let left_out = self.sources.left_out_of(&self.new, named);
+        let left_out = self.sources.left_out_of(&self.new);
         let why = if leeway.partial {
             return None;
         } else if let Some(why) = &left_out {

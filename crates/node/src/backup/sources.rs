@@ -1,16 +1,16 @@
 //! Reading all that a new world is to be made of, and what of that the world would leave out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use game::Game;
-use peer::backup::{MAX_COPIED_CELLS, NewWorld, Snapshot, Survey};
+use peer::backup::{MAX_COPIED_CELLS, NewWorld, Snapshot, Survey, Tip};
 use peer::succession::order_in;
 use store::{Archive, Cradle, Dated, PassedOver, Source};
 use wire::{CellId, Hash, Order};
 
-use super::refound::{Leeway, MAX_MERGED_CELLS};
+use super::refound::{Leeway, MAX_MERGED_CELLS, find};
 use super::some_of;
 use crate::words::text::{Sheet, wrap};
 
@@ -85,8 +85,27 @@ impl Sources {
         Ok(self)
     }
 
-    /// In a sentence, what `new` lacks though a source has it, or has had it. `named` are those that its founder gave.
-    pub fn left_out_of(&self, new: &NewWorld, named: &[PathBuf]) -> Option<String> {
+    /// Friends may play on while their copies are collected, and a folder gets a copy before its chunks. Such a copy would cost
+    /// the whole of a page that has been sealed since the cell was seen `running`, so it is left out.
+    pub fn drop_the_unfinished(&mut self, running: &BTreeMap<CellId, Tip>) -> Result<()> {
+        let all = || self.all.iter().flat_map(|it| &it.snapshots);
+        let confirmed = all().filter(|it| running.get(&it.cell) == Some(&it.tip()));
+        let (earlier, mut unfinished) = (BTreeSet::from_iter(confirmed.flat_map(Snapshot::chunks)), BTreeSet::new());
+        for copy in all().filter(|it| running.get(&it.cell).is_some_and(|&tip| it.tip() > tip)) {
+            for chunk in copy.chunks().into_iter().filter(|it| !earlier.contains(it)) {
+                if find(&self.all, chunk.hash)?.is_none() {
+                    unfinished.insert((copy.cell, copy.chunks()));
+                }
+            }
+        }
+        for source in &mut self.all {
+            source.snapshots.retain(|it| !unfinished.contains(&(it.cell, it.chunks())));
+        }
+        Ok(())
+    }
+
+    /// In a sentence, what `new` lacks though a source has it, or has had it.
+    pub fn left_out_of(&self, new: &NewWorld) -> Option<String> {
         let passed_over = self.all.iter().filter(|it| it.path.is_dir()).flat_map(|it| describe(&it.passed_over));
         if let Some(all) = passed_over.reduce(|all, next| format!("{all} {next}")) {
             return Some(format!(
@@ -100,8 +119,7 @@ impl Sources {
         if self.dormant.is_some() {
             return self.dormant.clone();
         }
-        let backups = self.all.iter().filter(|it| named.contains(&it.path) || it.lacking_chunks.is_some());
-        for source in backups {
+        for source in &self.all {
             for &(cell, hash) in &new.lacking {
                 if let Some(why) = has_more_of(source, cell, hash) {
                     return Some(format!("{} {why} chunk {hash:.16} of cell {cell}.", source.path.display()));
@@ -120,9 +138,7 @@ fn has_more_of(source: &Source, cell: CellId, hash: Hash) -> Option<&'static str
         (None, newest) => newest?.chunks().iter().any(|it| it.hash == hash),
     };
     if !is_listed {
-        return Some(
-            "may have writings from an open page, which later copies have sealed and lost. By itself it would keep them. They are in",
-        );
+        return Some("may have an open page, whose writings the later copies have lost with");
     }
     source.lacking_chunks.as_ref().is_some_and(|it| !it.contains(&hash)).then_some("is damaged, and no other copy has")
 }

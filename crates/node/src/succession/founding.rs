@@ -223,7 +223,8 @@ impl Founding<'_> {
 
     /// The peer has left by now. Its goodbye may have added to the copies, or brought an expulsion or a rival.
     fn decide(&self, Findings { collected, is_outdated }: Findings, name: &str) -> Result<Refounding> {
-        let (sources, inheritance) = self.read(Some(self.collected()))?;
+        let (mut sources, inheritance) = self.read(Some(self.collected()))?;
+        sources.drop_the_unfinished(&collected.running)?;
         let sources = sources.completed(self.game, self.moved.as_deref())?;
         let members = Members::Kept(&self.identity, name, inheritance.into(), collected.inboxes.clone());
         let mut refounding = Refounding::of(self.game, sources, members, self.consent.leeway)?;

@@ -14,12 +14,12 @@ use crate::disks::{fill_logbook, pages};
 use crate::successors::one_line;
 use crate::world::{World, eventually, fresh, save};
 
-const ABROAD: CellId = CellId(7);
+pub const ABROAD: CellId = CellId(7);
 /// A founder who is alone bears so many cells that nobody has asked for, the lowest first, and then waits for friends.
 const UNASKED_BIRTHS: usize = 16;
 
 /// The founder has filled some pages abroad, and gone on to another cell.
-async fn played(size: usize) -> (World, Belongings, Vec<ChunkRef>) {
+pub async fn played(size: usize) -> (World, Belongings, Vec<ChunkRef>) {
     let (world, mut belongings) = (World::founded_with(&["--cells", "2000"], size).await, Belongings::default());
     gather(world.client(0), "driftwood").await;
     sail(world.client(0), ABROAD.0).await;
@@ -34,24 +34,24 @@ async fn played(size: usize) -> (World, Belongings, Vec<ChunkRef>) {
     (world, belongings, pages)
 }
 
-fn archive_of(world: &World) -> (PathBuf, String) {
+pub fn archive_of(world: &World) -> (PathBuf, String) {
     let dir = world.folder(0).with_extension("backups");
     let name = format!("{}/", dir.display());
     (dir, name)
 }
 
-fn chunk_in(archive: &Path, chunk: ChunkRef) -> PathBuf {
+pub fn chunk_in(archive: &Path, chunk: ChunkRef) -> PathBuf {
     archive.join("chunks").join(format!("{:.2}", chunk.hash)).join(chunk.hash.to_string())
 }
 
-fn flip_a_byte(path: &Path, at: usize) {
+pub fn flip_a_byte(path: &Path, at: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[at] ^= 1;
     fs::write(path, bytes).unwrap();
 }
 
 /// Returns what it fetched. Backups are named by the second.
-async fn back_up(world: &World, more: &[&str]) -> u64 {
+pub async fn back_up(world: &World, more: &[&str]) -> u64 {
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     let (dir, name) = archive_of(world);
     let ran = world.cli(0, &[&["backup", &name], more].concat()).await;
@@ -220,7 +220,7 @@ async fn a_damaged_chunk_comes_from_the_old_folder_if_there_is_one_and_is_otherw
 
     let mut new = World::empty();
     move_key(&old, 0, &new, 0).await;
-    new.add(&["new", "--backup-only", "--from", &name]).await;
+    new.add(&["new", "--backup-only", "--partial", "--from", &name]).await;
     assert_eq!(pages(new.client(0), ABROAD).await, logbook);
     eventually("the sound page", async || new.client(0).read(ABROAD, logbook[1].hash).await.ok()).await;
     let is_reported = async || new.client(0).status().await.ok()?.alarms.into_iter().find(|it| it.cell == ABROAD);
@@ -315,6 +315,7 @@ async fn scheduled_backups_go_on_in_a_successor_and_the_doctor_tells_when_they_f
     new.start(0, &["run", "--backup-to", world.folder(0).to_str().unwrap(), "--backup-every", "5s"]);
     let complains = async || Some(new.cli(0, &["doctor"]).await).filter(|it| one_line(&it.out).contains("last backup"));
     assert_eq!(eventually("the doctor to tell of it", complains).await.code, 1);
+    assert!(one_line(&new.cli(0, &["status"]).await.out).contains("The last backup to"));
 }
 
 #[tokio::test]

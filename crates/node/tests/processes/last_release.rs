@@ -64,13 +64,18 @@ async fn its_backup_and_its_key_found_a_world() {
 }
 
 #[tokio::test]
-async fn its_backup_is_not_replaced_by_one_that_it_could_not_read() {
+async fn its_backup_stays_under_another_name_when_one_that_it_could_not_read_replaces_it() {
     let world = World::empty();
     let backup = crate::inheritance::file(&world, "backup");
     copy_folder(&released("folder"), &world.folder(0));
     fs::copy(released("backup"), &backup).unwrap();
-    crate::command_line::assert_fails(world.cli(0, &["backup", &backup]).await, 1, "another release");
-    assert_eq!(fs::read(backup).unwrap(), fs::read(released("backup")).unwrap());
+    for _ in 0..2 {
+        let ran = world.cli(0, &["backup", &backup]).await;
+        assert_eq!(ran.code, 0, "{ran:?}");
+    }
+    let old = fs::read(released("backup")).unwrap();
+    assert_eq!(fs::read(format!("{backup}.format-{}", old[8])).unwrap(), old);
+    assert_eq!(fs::read(backup).unwrap()[8..10], wire::DISK_VERSION.to_le_bytes());
 }
 
 #[test]

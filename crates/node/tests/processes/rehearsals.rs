@@ -57,3 +57,24 @@ async fn a_backup_founds_a_successor_of_a_running_world_only_with_consent() {
     world.start(0, &["refound", "--from", &backup, "--even-if-running"]);
     news(&world, 1).await;
 }
+
+#[tokio::test]
+async fn a_world_whose_only_voter_runs_with_the_same_key_is_running_too() {
+    let mut world = World::empty();
+    world.add(&["new", "--local", "--cells", "4", "--always-on"]).await;
+    world.join(0).await;
+    let is_alone = |it: &protocol::Hosted| it.voters == [world.client(0).player()];
+    eventually("one voter", async || {
+        let hosted = world.client(1).status().await.ok()?.hosted;
+        (hosted.iter().any(|it| it.cell.0 == 0) && hosted.iter().all(is_alone)).then_some(())
+    })
+    .await;
+    until_contacts_are_stored(&world, 0).await;
+    let (backup, laptop) = (file(&world, "backup"), World::empty());
+    ok(&world, 0, &["backup", &backup]).await;
+    crate::backups::move_key(&world, 0, &laptop, 0).await;
+    let refound = ["refound", "--from", &backup, "--listen", "127.0.0.1:0", "--dht", "off", "--lan", "off"];
+    assert_fails(laptop.cli(0, &refound).await, 1, "still running");
+    say(&world, 1, "undisturbed").await;
+    assert!(world.client(1).status().await.unwrap().successors.is_empty());
+}

@@ -415,3 +415,16 @@ fn a_frozen_cell_whose_last_voters_lag_does_not_go_back_behind_the_last_backup()
     let [before, after] = [first, second].map(|it| it.collection.tips()[&cell]);
     assert!(after >= before, "{after:?} is before {before:?}");
 }
+
+#[test]
+fn a_lone_voter_that_has_no_room_for_images_gives_its_logs_and_goes_on() {
+    let mut sim = crate::small_worlds::founded(1, 1);
+    sim.gets_through(10, FOUNDER);
+    sim.limit(FOUNDER, peer::Limits { disk: Some(1), upload_kbit: None });
+    let mut backup = Backup::begin(&mut sim, FOUNDER, &[]);
+    sim.within(60, "the backup ends", |sim| backup.tend(sim));
+    let collection = backup.collector.finish();
+    assert!(!collection.has_image_of(ROOT) && collection.copies.iter().any(|it| it.cell == ROOT));
+    assert!(collection.gaps.lacking.contains(&ROOT));
+    sim.gets_through(10, FOUNDER);
+}

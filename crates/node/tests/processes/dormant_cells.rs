@@ -1,0 +1,156 @@
+//! A successor whose last cell still rests on its backup, since its founder is alone and nobody has asked for that.
+
+use std::fs;
+use std::path::PathBuf;
+
+use peer::backup::Survey;
+use protocol::Status;
+use store::{Archive, Source};
+use wire::{CellId, ChunkRef};
+
+use crate::archives::{archive_of, back_up, chunk_in, flip_a_byte};
+use crate::backups::{move_key, sail};
+use crate::command_line::assert_fails;
+use crate::disks::{fill_logbook, pages};
+use crate::inheritance::file;
+use crate::successors::{chat, one_line, say};
+use crate::world::{World, copy_folder, eventually, fresh};
+
+const LAST: CellId = CellId(1999);
+
+struct Resting {
+    /// It keeps the folder of backups.
+    _old: World,
+    new: World,
+    backups: PathBuf,
+    logbook: Vec<ChunkRef>,
+}
+
+/// Its founder has stopped.
+async fn resting() -> Resting {
+    let mut old = World::founded_with(&["--cells", "2000"], 1).await;
+    for cell in (100..1900).step_by(60).chain([LAST.0]) {
+        sail(old.client(0), cell).await;
+    }
+    fill_logbook(old.client(0), 20).await;
+    let logbook = pages(old.client(0), LAST).await;
+    sail(old.client(0), 100).await;
+    back_up(&old, &[]).await;
+    old.kill(&[0]).await;
+    let ((backups, name), mut new) = (archive_of(&old), World::empty());
+    move_key(&old, 0, &new, 0).await;
+    new.add(&["refound", "--backup-only", "--from", &name]).await;
+    say(&new, 0, "in the successor").await;
+    new.kill(&[0]).await;
+    assert!(is_dormant(&new));
+    Resting { _old: old, new, backups, logbook }
+}
+
+/// No founder has been committed for it.
+fn is_dormant(world: &World) -> bool {
+    let folder = Source::open(&world.folder(0), &rules::Driftmoor).unwrap();
+    Survey::of(&rules::Driftmoor, folder.world, &folder.snapshots).unwrap().dormant().contains(&LAST)
+}
+
+async fn status_with(world: &World, is_it: impl Fn(&Status) -> bool) -> Status {
+    eventually("the status", async || world.client(0).status().await.ok().filter(&is_it)).await
+}
+
+async fn assert_is_whole(world: &World, logbook: &[ChunkRef]) {
+    assert_eq!(pages(world.client(0), LAST).await, logbook);
+    for page in logbook {
+        eventually("a page", async || world.client(0).read(LAST, page.hash).await.ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_second_successor_has_the_firsts_play_and_its_dormant_cells() {
+    let Resting { _old, mut new, logbook, .. } = resting().await;
+    let (folder, backup) = (new.folder(0).to_str().unwrap().to_owned(), file(&new, "backup"));
+    assert_eq!(new.cli(0, &["backup", &backup]).await.code, 0);
+    for source in [folder, backup] {
+        let mut elsewhere = World::empty();
+        move_key(&new, 0, &elsewhere, 0).await;
+        elsewhere.add(&["refound", "--from", &source]).await;
+        assert_is_whole(&elsewhere, &logbook).await;
+    }
+
+    let moved = new.folder(0).with_extension("moved");
+    copy_folder(&new.folder(0), &moved);
+    copy_folder(&moved, &new.folder(0));
+    new.start(0, &["refound"]);
+    new.reconnect_in_successor(0).await;
+    assert_eq!(chat(&new, 0).await, ["in the successor"]);
+    assert_is_whole(&new, &logbook).await;
+}
+
+#[tokio::test]
+async fn a_folder_that_does_not_know_the_backup_founds_no_successor_unasked() {
+    let Resting { _old, new, .. } = resting().await;
+    fs::remove_file(new.folder(0).join(store::RESTORING_FILE)).unwrap();
+    assert_fails(new.cli(0, &["refound"]).await, 1, "may still rest on");
+}
+
+#[tokio::test]
+async fn a_cell_whose_chunk_is_on_its_way_to_another_disk_stays_dormant_and_the_wait_is_named() {
+    let Resting { _old, mut new, backups, logbook } = resting().await;
+    let moved = backups.with_extension("moved");
+    copy_folder(&backups, &moved.join("successor"));
+    fs::copy(backups.join("driftmoor-backups"), moved.join("driftmoor-backups")).unwrap();
+    fs::remove_file(chunk_in(&backups, logbook[0])).unwrap();
+    new.start(0, &["run"]);
+    fresh(new.client(0)).await;
+    assert!(new.client(0).audit(LAST).await.is_err());
+    status_with(&new, |it| it.births_wait.is_some()).await;
+    for (command, code) in [("status", 0), ("doctor", 1)] {
+        let ran = new.cli(0, &[command]).await;
+        assert!(ran.code == code && one_line(&ran.out).contains("Cell 1999 cannot be born"), "{ran:?}");
+    }
+    new.kill(&[0]).await;
+    assert!(is_dormant(&new), "its only seat would be in this folder");
+
+    fs::remove_dir_all(&backups).unwrap();
+    new.start(0, &["run", "--restore-from", moved.to_str().unwrap()]);
+    status_with(&new, |it| it.hosted.len() > 1).await;
+    assert_is_whole(&new, &logbook).await;
+    assert_eq!(new.client(0).status().await.unwrap().births_wait, None);
+}
+
+#[tokio::test]
+async fn a_founder_whose_log_is_damaged_still_counts_them_and_pins_a_backup_that_has_no_pin() {
+    let Resting { _old, mut new, backups, .. } = resting().await;
+    let backup = Archive::choose(&backups).unwrap();
+    fs::remove_file(backup.with_added_extension("kept")).unwrap();
+    flip_a_byte(&new.folder(0).join(store::LOG_FILE), 5000);
+    new.start(0, &["run"]);
+    status_with(&new, |it| it.on_backup > 30).await;
+    assert!(new.folder(0).join(store::DAMAGED_LOG_FILE).exists() && Archive::is_pinned(&backup));
+}
+
+#[tokio::test]
+async fn a_founder_is_told_not_to_leave_them_behind() {
+    let Resting { _old, mut new, backups, .. } = resting().await;
+    fs::remove_dir_all(&backups).unwrap();
+    new.start(0, &["run"]);
+    status_with(&new, |it| it.births_wait.is_some()).await;
+    new.join(0).await;
+    new.settled(0).await;
+    new.stop(0, rustix::process::Signal::TERM).await;
+    assert!(new.log(0).contains("have yet to be born"));
+    assert_fails(new.cli(0, &["key", "export"]).await, 1, "have yet to be born");
+}
+
+#[tokio::test]
+async fn a_successor_of_a_backup_alone_has_the_inbox_that_its_founder_hosts() {
+    let mut world = World::founded_with(&["--cells", "2000"], 2).await;
+    let reported = world.client(0).player().to_string();
+    let report = async || (world.cli(1, &["report", &reported, "has been rude"]).await.code == 0).then_some(());
+    eventually("a report", report).await;
+    world.settled(0).await;
+    back_up(&world, &[]).await;
+    world.kill(&[0, 1]).await;
+    world.start(0, &["refound", "--backup-only", "--from", &archive_of(&world).1]);
+    world.reconnect_in_successor(0).await;
+    let inbox = eventually("the inbox", async || Some(world.cli(0, &["inbox"]).await).filter(|it| it.code == 0)).await;
+    assert!(inbox.out.contains("has been rude"), "{inbox:?}");
+}
