@@ -128,6 +128,11 @@ impl Links {
         self.transport.other_releases(now)
     }
 
+    /// Whether two machines have just been taking the link to this key from each other.
+    pub fn has_a_twin(&self, now: Time, peer: PeerId) -> bool {
+        self.table.get(peer).is_some_and(|link| link.twins.are_two(now))
+    }
+
     /// Whether another machine than the one that was last heard may be running under this key.
     pub fn may_have_a_twin(&self, now: Time, peer: PeerId) -> bool {
         self.table.get(peer).is_some_and(|link| link.twins.may_be_two(now))

@@ -63,6 +63,11 @@ impl Twins {
         Some(now) < self.may_be_two_until
     }
 
+    /// The earlier one has been heard since the later began.
+    pub fn are_two(&self, now: Time) -> bool {
+        self.are_two && self.may_be_two(now)
+    }
+
     /// The only address that is listened to just now, if there is such.
     pub fn leaver(&self, now: Time) -> Option<SocketAddr> {
         self.leaver.as_deref().filter(|(_, until)| now < *until).map(|&(addr, _)| addr)

@@ -185,6 +185,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     })?;
 
     let replicas = crate::backup::copies::replicas_at_start(&contents.records);
+    restoring::forget_the_backup_if_done(folder.path(), &contents.records);
     let is_resting = restoring::is_resting(folder.path(), &contents.records);
     let mut clock = Clock::start();
     let now = clock.now();
@@ -278,7 +279,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         ended = out_of_time => ended.map_err(Into::into),
     };
     if is_resting && !is_visit {
-        restoring::warn_of_the_unborn(dir);
+        restoring::after_a_goodbye(dir);
     }
     ended
 }

@@ -45,6 +45,11 @@ pub fn dormant_cells(records: &[(Key, Bytes)]) -> Option<usize> {
     Some(listed.iter().filter(|it| !hosted.contains(it)).count())
 }
 
+/// Whether each of that backup's cells has had a whole group.
+pub fn is_done_with_its_backup(records: &[(Key, Bytes)]) -> bool {
+    Record::Dormant.each_in(records).any(|it| crate::host::read_dormant_record(it).is_empty())
+}
+
 /// Whether a folder has a world that it has shared with nobody.
 pub fn is_only_copy(records: &[(Key, Bytes)]) -> bool {
     let friends = records.iter().find(|(key, _)| *key == friends_key());

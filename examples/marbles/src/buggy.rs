@@ -80,7 +80,7 @@ impl Cell for BuggyYard {
     }
 
     fn salvage(&mut self, world: &World, loss: Loss) {
-        self.0.salvage(world, loss);
+        self.sound("salvage").salvage(world, loss);
     }
 }
 

@@ -152,9 +152,18 @@ pub fn is_resting(dir: &Path, records: &[(peer::Key, wire::Bytes)]) -> bool {
     dir.join(store::RESTORING_FILE).exists() && peer::stored::dormant_cells(records) != Some(0)
 }
 
-/// After a goodbye, which cannot hand those cells on.
-pub fn warn_of_the_unborn(dir: &Path) {
-    if store::read_whole(dir).is_ok_and(|records| is_resting(dir, &Vec::from_iter(records.0))) {
+/// Otherwise a damaged log would make it look for the backup again, long after that was deleted.
+pub fn forget_the_backup_if_done(dir: &Path, records: &[(peer::Key, wire::Bytes)]) {
+    if peer::stored::is_done_with_its_backup(records) {
+        let _ = std::fs::remove_file(dir.join(store::RESTORING_FILE));
+    }
+}
+
+/// A goodbye cannot hand dormant cells on.
+pub fn after_a_goodbye(dir: &Path) {
+    let Ok(records) = store::read_whole(dir).map(|it| Vec::from_iter(it.0)) else { return };
+    forget_the_backup_if_done(dir, &records);
+    if is_resting(dir, &records) {
         tracing::warn!(
             "some cells have yet to be born from this world's backup. They wait until this data folder runs again"
         );

@@ -99,8 +99,10 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         snapshots.extend(collection.snapshots(&shelf).collect::<Result<Vec<_>, _>>()?);
     }
     // A running world has given birth to its dormant cells by now, unless it is frozen.
-    let (dormant, _) = dormant_cells(game, &Survey::of(game, world, &snapshots)?, [dir].into_iter(), None);
-    snapshots.extend(dormant.iter().flat_map(|it| it.snapshots.clone()));
+    let survey = Survey::of(game, world, &snapshots)?;
+    let ((dormant, _), unborn) = (dormant_cells(game, &survey, [dir].into_iter(), None), survey.dormant());
+    drop(survey);
+    snapshots.extend(dormant.iter().flat_map(|it| &it.snapshots).filter(|it| unborn.contains(&it.cell)).cloned());
     let silent = &gaps.lacking | &gaps.frozen;
     // By now it has met the cells' hosts.
     let standings = match &client {

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, future, stream};
 use game::Game;
 use peer::backup::Survey;
 use peer::cuts::Cut;
@@ -39,6 +40,7 @@ const VISITORS_DIR: &str = "visiting-friends";
 const SIGN_OF_LIFE: Duration = Duration::from_secs(5);
 /// For one that seems to have a coordinator.
 const SLOW_ROOT: Duration = Duration::from_secs(25);
+const ASK_AGAIN: Duration = Duration::from_millis(500);
 /// So many friends are asked whether it answers them.
 const MAX_ASKED: usize = 8;
 
@@ -118,11 +120,20 @@ fn no_avatar(dir: &Path) -> String {
 /// Friends are asked too, since the root's only voter may be another machine with this key, to which this peer cannot talk.
 async fn root_commits(client: &Client, friends: &[Contact]) -> Result<bool> {
     let (me, began) = (client.status().await?.peer, Instant::now());
+    let ask = async |question| timeout(SIGN_OF_LIFE, client.collect(wire::encode(&question))).await.ok()?.ok();
+    let runs_for = async |friend| {
+        while began.elapsed() < SLOW_ROOT {
+            match ask(Collect::SignOfLife(friend)).await.map(|it| wire::decode(&it)) {
+                Some(Ok(false)) => sleep(ASK_AGAIN).await,
+                answer => return answer == Some(Ok(true)),
+            }
+        }
+        false
+    };
     loop {
-        let questions = friends.iter().take(MAX_ASKED).map(|&it| Collect::SignOfLife(it));
-        let questions = questions.chain([Collect::Cut(ROOT, Cut::default())]);
-        let answers = future::select_ok(questions.map(|it| Box::pin(client.collect(wire::encode(&it)))));
-        if timeout(SIGN_OF_LIFE, answers).await.is_ok_and(|it| it.is_ok()) {
+        let own = async { ask(Collect::Cut(ROOT, Cut::default())).await.is_some() };
+        let theirs = FuturesUnordered::from_iter(friends.iter().take(MAX_ASKED).map(|&it| runs_for(it)));
+        if stream::select(stream::once(own), theirs).any(future::ready).await {
             return Ok(true);
         }
         // A root that has a coordinator and other voters in reach is only slow.
@@ -130,7 +141,7 @@ async fn root_commits(client: &Client, friends: &[Contact]) -> Result<bool> {
         if !is_led || voters.iter().all(|it| it.id == me) || began.elapsed() >= SLOW_ROOT {
             return Ok(false);
         }
-        sleep(LOOK_ROUND).await;
+        sleep(ASK_AGAIN).await;
     }
 }
 

@@ -137,6 +137,12 @@ async fn a_founder_is_told_not_to_leave_them_behind() {
     new.settled(0).await;
     new.stop(0, rustix::process::Signal::TERM).await;
     assert!(new.log(0).contains("have yet to be born"));
+    let is_told = async || {
+        // That wakes its parent.
+        let _ = new.client(1).audit(LAST).await;
+        new.client(1).status().await.ok()?.births_wait
+    };
+    assert!(eventually("the guest to be told", is_told).await.contains("wait for its founder"));
     assert_fails(new.cli(0, &["key", "export"]).await, 1, "have yet to be born");
 }
 

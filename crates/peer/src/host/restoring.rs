@@ -18,6 +18,7 @@ use crate::disk::{Record, Waiter};
 use crate::env::Env;
 use crate::io::RestoredCell;
 use crate::message::{Message, OfferTalk};
+use crate::net::Net;
 use crate::sizes::GROUP_SIZE;
 
 /// Cells that nobody waits for, from the call for their birth until their groups are whole. Their copies share one uplink.
@@ -104,10 +105,18 @@ impl Host {
         self.restoring.dormant.len() + self.restoring.short.len()
     }
 
-    /// Whether any cell may need the backup just now.
-    pub fn needs_its_backup(&self) -> bool {
+    /// In a sentence, what dormant cells wait for: what the shell has `told` of this peer's backup, or a keeper who is away.
+    pub fn births_wait(&self, net: &Net, told: Option<&String>) -> Option<String> {
         let Restoring { dormant, has_record, births, .. } = &self.restoring;
-        !has_record || !dormant.is_empty() || !births.is_empty()
+        if told.is_some() && (!has_record || !dormant.is_empty() || !births.is_empty()) {
+            return told.cloned();
+        }
+        let mut keepers =
+            self.replicas.values().filter_map(|it| Some(it.state()?.additions.dormant.as_ref()?.keeper.id));
+        let keeper = keepers.find(|&it| it != net.me.id && !net.is_responsive(it))?;
+        Some(format!(
+            "Some cells have yet to be born from this world's backup. They wait for its founder, peer {keeper:.8}."
+        ))
     }
 
     pub fn restoring_wake(&self) -> Time {

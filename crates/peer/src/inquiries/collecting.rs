@@ -39,7 +39,7 @@ pub enum Collect {
     Digests(CellId, crate::backup::Stretch),
     /// One of a cell's chunks, for a backup. It may wait long for its turn.
     Fetch(CellId, wire::ChunkRef),
-    /// Nothing, once the root cell has answered that friend. Its coordinator may have this peer's key, on another machine.
+    /// True once that friend has heard from the root cell, or from another machine with this peer's key. False while it may yet.
     SignOfLife(Contact),
 }
 

@@ -13,20 +13,24 @@ use crate::message::{Answer, CellRequest, CopyTalk, CutAnswer, Message};
 const MAX_AWAITING_LIFE: usize = 16;
 
 impl Inquiries {
-    /// A coordinator tells its number only once a majority has shown that it still is that.
+    /// A coordinator tells its number only once a majority has shown that it still is that. But if it has the friend's key, our
+    /// question goes to the friend's machine instead, and all that shows is that two machines have that key.
     pub fn seek_a_sign_of_life(&mut self, env: &mut Env, friend: Contact, theirs: Tag) {
+        let net = &mut env.net;
+        if net.links.may_have_a_twin(net.now, friend.id) {
+            let data = encode(&net.links.has_a_twin(net.now, friend.id));
+            return net.send(&friend, Message::Copies(CopyTalk::Collected { serial: theirs, data }));
+        }
         self.serial = self.serial.wrapping_add(1);
         self.awaiting_life.truncate(MAX_AWAITING_LIFE - 1);
         self.awaiting_life.insert(0, (self.serial, friend, theirs));
-        if !env.request(ROOT, CellRequest::Cut(self.serial, Cut::default())) {
-            env.doubt(ROOT);
-        }
+        env.request(ROOT, CellRequest::Cut(self.serial, Cut::default()));
     }
 
     pub fn on_cut(&mut self, env: &mut Env, from: Contact, serial: Tag, cell: CellId, mut answer: CutAnswer) {
         let Env { net, routes, .. } = env;
         for (_, friend, serial) in self.awaiting_life.extract_if(.., |it| (it.0, ROOT) == (serial, cell)) {
-            net.send(&friend, Message::Copies(CopyTalk::Collected { serial, data: Default::default() }));
+            net.send(&friend, Message::Copies(CopyTalk::Collected { serial, data: encode(&true) }));
         }
         let asked = self.open.iter().find(|it| (it.serial, it.cell) == (serial, cell));
         let Some(&Inquiry { subject: Subject::Cut(cut), .. }) = asked else { return };

@@ -44,7 +44,7 @@ pub(crate) enum CopyTalk {
     Clocks {
         serial: Tag,
     },
-    /// Does the root cell answer you? If so, it is answered with `Collected`.
+    /// Does the world run for you? Unless it seems not to, this is answered with `Collected`.
     SignOfLife {
         serial: Tag,
     },
