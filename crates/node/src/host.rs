@@ -248,7 +248,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         .start(replicas)?;
     let offer = crate::backup::offer::start(app.game, folder.path().to_owned(), mail.clone())?;
     let moved = options.restore_from;
-    let restoring = Births { game: app.game, folder: folder.clone(), moved, is_resting, mail: mail.clone() }.start()?;
+    let restoring =
+        Births { game: app.game, folder: folder.clone(), moved, is_resting, is_founding, mail: mail.clone() }
+            .start()?;
     if let Some(to) = options.backup_to.filter(|_| !is_visit) {
         let schedule = Schedule::new(app.game, folder.path(), &world, address.clone(), &to);
         schedule.with(options.backup_every.map(Into::into), options.backup_keep).start(mail.clone())?;

@@ -108,7 +108,9 @@ fn new_world(
         let mut new = restoration.found(old.succeeded_by(random()), order, inbox)?;
         // To read all of a large one would take hours.
         for (cell, hash) in dated.bad_chunks(dated.manifest.bytes <= super::command::MAX_FILE)? {
-            if find(sources, hash)?.is_none() && new.lacking.insert((cell, hash)) {
+            // A birth also reads the old world's folder, which a member's first source is.
+            let has_a_spare = inbox.is_some() && sources[0].chunk(hash)?.is_some();
+            if !has_a_spare && new.lacking.insert((cell, hash)) {
                 *new.losses.missing_chunks.entry(cell).or_default() += 1;
             }
         }

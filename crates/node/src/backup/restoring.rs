@@ -31,6 +31,8 @@ pub struct Births {
     pub moved: Option<PathBuf>,
     /// The folder has founded its world on a backup, and is not known to be done with it.
     pub is_resting: bool,
+    /// Its founding has just pinned the backup, unless that is a rehearsal, which must leave none.
+    pub is_founding: bool,
     pub mail: mpsc::Sender<Mail>,
 }
 
@@ -100,7 +102,8 @@ impl Births {
                          do. Run the peer in that folder.";
         let mut cradle = Cradle::open(self.folder.path(), self.moved.as_deref(), self.game)?.context(elsewhere)?;
         let path = &cradle.backup.path;
-        if !Archive::is_pinned(path)
+        if !self.is_founding
+            && !Archive::is_pinned(path)
             && let Err(error) = Archive::pin(path)
         {
             tracing::warn!("other backups in its folder may delete the one that this world rests on: {error}");

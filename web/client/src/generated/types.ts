@@ -1090,6 +1090,14 @@ knows_homestead: boolean,
  */
 on_backup: number,
 /**
+ * In a sentence, why some of those cannot be born just now.
+ */
+births_wait: string | null,
+/**
+ * In a sentence, why the last backup that this peer has made by itself has failed.
+ */
+backup_failure: string | null,
+/**
  * What the other members of a small world run. In a large one, only those who cannot talk to this peer.
  */
 friends: Array<FriendsRelease>, };
