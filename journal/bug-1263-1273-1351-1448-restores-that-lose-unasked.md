@@ -12,4 +12,4 @@
 
 **Cost.** `--backup-only` reads the chunks of a backup of up to 1 GB, and looks at the length of each in a larger one.
 
-**Tests.** `restored_archives::`, and `archives::a_restore_is_told_of_a_later_partial_backup` in `store`.
+**Tests.** `restored_archives::`, `sources::tests`, and `archives::a_restore_is_told_of_a_later_partial_backup` in `store`.

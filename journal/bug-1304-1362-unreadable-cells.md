@@ -12,4 +12,4 @@
 
 **Cost.** One more replay of each copy.
 
-**Tests.** The marbles' `a_halted_yard_stops_no_backup_…`.
+**Tests.** The marbles' `a_halted_yard_stops_no_backup_…`. 1304 was checked only by its tester's script.

@@ -90,9 +90,11 @@ impl Sources {
     pub fn drop_the_unfinished(&mut self, running: &BTreeMap<CellId, Tip>) -> Result<()> {
         let all = || self.all.iter().flat_map(|it| &it.snapshots);
         let confirmed = all().filter(|it| running.get(&it.cell) == Some(&it.tip()));
-        let (earlier, mut unfinished) = (BTreeSet::from_iter(confirmed.flat_map(Snapshot::chunks)), BTreeSet::new());
+        let earlier =
+            BTreeSet::from_iter(confirmed.flat_map(|it| it.chunks().into_iter().map(|chunk| (it.cell, chunk))));
+        let mut unfinished = BTreeSet::new();
         for copy in all().filter(|it| running.get(&it.cell).is_some_and(|&tip| it.tip() > tip)) {
-            for chunk in copy.chunks().into_iter().filter(|it| !earlier.contains(it)) {
+            for chunk in copy.chunks().into_iter().filter(|&it| !earlier.contains(&(copy.cell, it))) {
                 if find(&self.all, chunk.hash)?.is_none() {
                     unfinished.insert((copy.cell, copy.chunks()));
                 }
@@ -210,4 +212,36 @@ pub fn describe(passed_over: &[PassedOver]) -> Vec<String> {
         PassedOver::OtherWorld(path) => format!("{} is of a related world, and may be later.", path.display()),
     };
     passed_over.iter().map(sentence).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Blob, Bytes, ChunkRef, Index, World};
+
+    use super::*;
+
+    fn copy(cell: u32, index: u64, chunks: &[ChunkRef]) -> Snapshot {
+        let first =
+            group::LogSnapshot::first(group::Configuration::of_voters(&[]), Bytes::new(), chunks.to_vec().into());
+        let checkpoint = group::Checkpoint { index: Index(index), ..first.checkpoint };
+        wire::decode(&wire::encode(&(CellId(cell), checkpoint, Vec::<group::Entry>::new(), 0usize, None::<()>)))
+            .unwrap()
+    }
+
+    #[test]
+    fn a_copy_from_after_the_collection_is_left_out_if_it_lacks_a_new_page() {
+        let dir = tempfile::tempdir().unwrap();
+        let [had, lacking] = ["had", "lacking"].map(|it| Blob::Bytes(it.into()).name());
+        let (path, unfinished) = (dir.path().join("backup"), copy(1, 20, &[lacking]));
+        let confirmed = [copy(1, 10, &[]), copy(2, 10, &[]), copy(3, 10, &[lacking])];
+        let later = [copy(2, 20, &[had]), copy(3, 20, &[lacking]), copy(4, 20, &[lacking])];
+        let mut draft = store::Draft::create(&path).unwrap();
+        draft.add(had, b"had").unwrap();
+        draft.finish(rules::id(), World::new([1; 32], 2, 9), [&confirmed[..], &later, &[unfinished]].concat()).unwrap();
+
+        let all = vec![Source::open(&path, &rules::Driftmoor).unwrap()];
+        let mut sources = Sources { all, halted: BTreeSet::new(), dormant: None };
+        sources.drop_the_unfinished(&confirmed.iter().map(|it| (it.cell, it.tip())).collect()).unwrap();
+        assert_eq!(sources.all[0].snapshots, [confirmed, later].concat());
+    }
 }

@@ -12,7 +12,7 @@ use crate::command_line::assert_fails;
 use crate::disks::{fill_logbook, pages};
 use crate::inheritance::file;
 use crate::successors::one_line;
-use crate::world::{World, copy_folder, fresh, save};
+use crate::world::{World, copy_folder, eventually, fresh, save};
 
 #[tokio::test]
 async fn a_world_whose_disk_has_gone_back_leaves_the_backup_that_has_the_later_play() {
@@ -29,7 +29,9 @@ async fn a_world_whose_disk_has_gone_back_leaves_the_backup_that_has_the_later_p
     copy_folder(&snapshot, &world.folder(0));
     world.hide_the_copy(0);
     world.start(0, &["run"]);
-    save(world.client(0), Action::Say { text: "on the restored disk".into() }).await;
+    // The old client has seen the other history, and cannot learn what became of an action that it sends as this starts.
+    let says = async || (world.cli(0, &["act", "say", "on the restored disk"]).await.code == 0).then_some(());
+    eventually("the restored disk to save", says).await;
     assert_fails(world.cli(0, &["backup", &name]).await, 1, "the world no longer has");
     assert_eq!(Archive::list(&dir), good);
 
