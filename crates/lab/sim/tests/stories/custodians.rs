@@ -1,11 +1,9 @@
 //! Thaws that go wrong halfway: the custodian, the holders of the log or the successor's founders fail too.
 
-use std::collections::BTreeSet;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use driftmoor_sim::{Sim, Verdict};
-use peer::hostile::{self, Lie};
+use peer::hostile::Lie;
 use peer::{Rare, stored};
 use stage::PeerNo;
 use stage::scenario::DiskFate;
@@ -13,6 +11,7 @@ use wire::{CellId, Lane, MemberId, Time};
 
 pub use crate::custody::world;
 use crate::custody::{settled_coordinator, settled_custodian, withhold_removal, world_apart, world_with};
+use crate::outsiders::deliver_only_to_the_first;
 use crate::telling::{Telling, secs};
 use crate::thaws::{MIDDLE, ROOT, power_cut, shared, visit, wards_of_root};
 
@@ -289,19 +288,7 @@ fn founders_are_woken_however_late_they_come_back() {
         let (mut sim, cell) = world();
         let old = group_at(&sim, sim.voters(cell)[0], cell).unwrap().1.index;
         begin_thaw(&mut sim, cell);
-        // Only the first four to be called hear it before the power cut.
-        let called = Mutex::new(BTreeSet::new());
-        sim.intercept(move |_, _, to, packet| {
-            let kinds = hostile::kinds_of(&packet.head[1..]);
-            if !kinds.is_some_and(|it| it.0.iter().any(|kind| kind == "DepositTalk Wake")) {
-                return Verdict::Pass;
-            }
-            let mut called = called.lock().unwrap();
-            if called.len() < 4 {
-                called.insert(to);
-            }
-            if called.contains(&to) { Verdict::Pass } else { Verdict::Drop }
-        });
+        deliver_only_to_the_first(&mut sim, 4, "DepositTalk Wake");
         let has_woken = |sim: &Sim, peer| group_at(sim, peer, cell).is_some_and(|(_, group)| group.index > old);
         sim.within(60, "a founder wakes", |sim| sim.peers().any(|peer| has_woken(sim, peer)));
         let first = sim.peers().find(|peer| has_woken(&sim, *peer)).unwrap();
