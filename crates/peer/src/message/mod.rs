@@ -137,7 +137,7 @@ impl Message {
             Self::Poll(_, PollTalk::Answer(..)) => Needs::Admission,
             // It proves itself, and an old disk may not know who has been admitted since.
             Self::Serial(SerialTalk::Show(_)) => Needs::Nothing,
-            Self::Serial(SerialTalk::Tell(_)) => Needs::Lineage,
+            Self::Serial(SerialTalk::Tell(_)) => Needs::Admission,
             Self::Group(..) | Self::Append(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
             Self::Overview(_) | Self::Doors(_) => Needs::Admission,

@@ -20,7 +20,8 @@ const OPEN: [(&str, &str); 7] = [
     ),
     (
         "signed or hashed",
-        "Admission Digest, Admission Expulsions, Bans Pages, Chunk Have, Providers, Order Latest, Order Rank, Successor Notice",
+        "Admission Digest, Admission Expulsions, Bans Pages, Chunk Have, Providers, Order Latest, Order Rank, Successor Notice, \
+        Serial Show",
     ),
     (
         "only from one whom we asked",
