@@ -22,9 +22,9 @@ const GAME: [&str; 3] = ["rules", "bot", "api"];
 /// These know nothing of any game, so of our crates they import only `wire`.
 const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
 /// The modules of `peer`, likewise: each may import only those before it.
-const PEER_MODULES: &str = "io sizes placement cell backup figures message lineages net disk authority routes chunks feed \
-    env alarms friends discovery doors coordinator player host admission inquiries overview cuts stored succession genesis peer \
-    lies formats";
+const PEER_MODULES: &str = "io sizes placement cell backup figures message lineages net disk serials authority routes \
+    chunks feed env alarms friends discovery doors coordinator player host admission inquiries overview cuts \
+    stored succession genesis peer lies formats";
 /// The floors of `node`, from the ground up. Each module may import only those before it.
 const NODE_FLOORS: [&str; 3] = [
     "app words text_file quantities panics logging clock sockets udp mail carrier waiting new_invite event_loop discovery \

@@ -14,7 +14,7 @@
 //! | `backup`                                      | copies of cells, and a new world made of them                    |
 //! | `figures`                                     | what peers say of themselves, in a form that adds up             |
 //! | `message`                                     | what peers say to each other, in a file for each protocol        |
-//! | `net`, `disk`, `routes`, `chunks` and `feed`  | what all parts share, which they are given as one `env`          |
+//! | `net`, `disk`, `serials`, `routes`, `chunks`, `feed` | what all parts share, which they are given as one `env`          |
 //! | `coordinator`                                 | requests into commands, and those into answers and events        |
 //! | `player`                                      | finding the avatar, retries, and what a client may be shown      |
 //! | `host`                                        | replicas: membership, leadership, storage, recovery and thaws    |
