@@ -336,3 +336,18 @@ fn nor_is_it_erased_if_the_liar_passes_for_the_cells_custodian_too() {
     away.iter().for_each(|&peer| sim.restart(peer));
     sim.within(10, "it is taken up", |sim| replica(sim, host, cell).is_some_and(|(member, _)| member == old));
 }
+
+/// Messages of this kind are lost, but for those to the first so many peers that are sent one.
+pub fn deliver_only_to_the_first(sim: &mut Sim, count: usize, kind: &'static str) {
+    let receivers = std::sync::Mutex::new(std::collections::BTreeSet::new());
+    sim.intercept(move |_, _, to, packet| {
+        if !peer::hostile::kinds_of(&packet.head[1..]).is_some_and(|it| it.0.iter().any(|it| it == kind)) {
+            return Verdict::Pass;
+        }
+        let mut receivers = receivers.lock().unwrap();
+        if receivers.len() < count {
+            receivers.insert(to);
+        }
+        if receivers.contains(&to) { Verdict::Pass } else { Verdict::Drop }
+    });
+}
