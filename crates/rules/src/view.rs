@@ -280,7 +280,10 @@ impl View {
 
     /// The building that one more would displace: of those of least rank, the oldest.
     pub(crate) fn next_to_crumble(&self) -> Option<BuildingId> {
-        let plain = self.buildings.iter().filter(|building| !self.catalog.design(building.design).is_chest());
+        let plain = self.buildings.iter().filter(|building| {
+            let design = self.catalog.design(building.design);
+            !(design.is_chest() || design.shared && self.rules >= crate::legacy::LASTING_SPIRE)
+        });
         let humblest = plain.min_by_key(|building| self.catalog.design(building.design).rank);
         humblest.filter(|_| self.buildings.len() >= MAX_BUILDINGS).map(|building| building.id)
     }

@@ -161,9 +161,10 @@ impl File {
                 shared: row.shared,
             })
         };
+        let is_crafted = |row: &&Row| !row.from.is_empty() || row.any > 0;
         Ok(Catalog {
             kinds: each(&self.items, item)?,
-            recipes: self.items.iter().filter(|row| !row.from.is_empty()).map(recipe).collect::<Result<_, String>>()?,
+            recipes: self.items.iter().filter(is_crafted).map(recipe).collect::<Result<_, String>>()?,
             biomes: each(&self.biomes, biome)?,
             designs: each(&self.designs, design)?,
             surfaces: each(&self.surfaces, |row| Ok(SurfaceInfo { id: row.id.clone(), name: row.name.clone() }))?,

@@ -23,7 +23,8 @@ pub(crate) fn write(tables: &[u8]) -> String {
 
 pub(crate) fn read(in_force: &[u8], text: &str) -> Result<Tables, String> {
     let old = decode_tables(in_force).whole();
-    let new = File::parse(text)?.resolve(|_, id| id.parse().ok(), |_, id| id.parse().ok())?;
+    let written = File::parse(text)?;
+    let new = written.resolve(|_, id| id.parse().ok(), |_, id| id.parse().ok())?;
     let (before, after) = (File::from(old.clone()), File::from(new.clone()));
     let (mut changes, mut faults) = (Vec::new(), faults_of_entries(&old, &new));
     for ((list, before), (_, after)) in before.lists().into_iter().zip(after.lists()) {
@@ -38,11 +39,29 @@ pub(crate) fn read(in_force: &[u8], text: &str) -> Result<Tables, String> {
             faults.push(format!("{id} is gone from the {list}, which would strand every one that exists"));
         }
     }
+    for ((list, written), (_, after)) in written.lists().into_iter().zip(after.lists()) {
+        faults.extend(written.iter().zip(after).flat_map(|(written, kept)| dropped_fields(&old, list, written, kept)));
+    }
     if !faults.is_empty() {
         return Err(faults.join("; "));
     }
     let overrides = Overrides::leading_to(new);
     Ok(Tables { encoded: if overrides == *Overrides::NONE { Bytes::new() } else { encode(&overrides) }, changes })
+}
+
+/// All lists share one kind of row, so a row can have fields of which the catalog keeps nothing.
+fn dropped_fields(old: &Catalog, list: &str, written: &Row, kept: &Row) -> Vec<String> {
+    let (fields, kept) = (written.fields(), kept.fields());
+    let fault = |field: &String| match field.as_str() {
+        "ticks" | "needs" if list == "items" => {
+            format!("{} has `{field}`, which takes a `from` or an `any`", written.id)
+        }
+        _ => format!("{} has `{field}`, which means nothing among the {list}", written.id),
+    };
+    // A recipe is withdrawn by taking out its cost.
+    let had_recipe = old.recipes.iter().chain(&catalog().recipes).any(|it| it.makes.to_string() == written.id);
+    let is_left_over = |field: &str| had_recipe && matches!(field, "ticks" | "needs");
+    fields.keys().filter(|field| !kept.contains_key(*field) && !is_left_over(field)).map(fault).collect()
 }
 
 fn differences(before: &Row, after: &Row) -> Vec<String> {

@@ -45,6 +45,8 @@ pub(crate) const SEALED_LETTERS: u16 = 20;
 pub(crate) const SPENT_INPUTS: u16 = 20;
 /// From these on, a stall sells stock of its price's own kind.
 pub(crate) const ANY_STOCK: u16 = 20;
+/// From these on, the shared building never crumbles, whatever a patch has made of the ranks.
+pub(crate) const LASTING_SPIRE: u16 = 21;
 
 impl View {
     /// Earlier rules knew a stall's takings only by their kind.

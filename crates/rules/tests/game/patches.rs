@@ -253,3 +253,14 @@ fn a_stage_is_finished_by_a_patch_that_wants_no_more_than_it_has_been_given() {
         assert_eq!(island.view.stage(building).is_none(), is_finished);
     }
 }
+
+#[test]
+fn a_patch_is_taken_whole_or_refused() {
+    let junk = |fields: &str| read(&[], &[("items = [", &format!("items = [{{ id = 'junk', {fields} }},"))]);
+    let text = Driftmoor.write_tables(&junk("any = 2, ticks = 3").unwrap().encoded);
+    assert!(text.contains(r#"{ id = "junk", any = 2, ticks = 3 }"#), "{text}");
+    for (fields, dropped) in [("ticks = 3", "`ticks`"), ("needs = 'forge'", "`needs`"), ("holds = 3", "`holds`")] {
+        assert!(junk(fields).unwrap_err().contains(dropped), "{fields}");
+    }
+    assert!(read(&[], &[("any = 1, rank = 0", "any = 1, power = 2")]).unwrap_err().contains("`power`"));
+}

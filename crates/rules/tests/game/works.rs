@@ -1,6 +1,7 @@
 //! The Skyspire, and what can be seen from afar.
 
 use driftmoor_rules::*;
+use game::Game;
 use wire::{CellId, PeerId, encode};
 
 use crate::island::*;
@@ -36,4 +37,17 @@ fn a_crowd_seen_from_afar_is_counted_in_full_and_takes_about_a_kilobyte() {
     island.act(ADA, Action::Say { text: "Between ourselves".into() }).unwrap();
     let seen = island.view.from_afar();
     assert!(seen.present == 200 && seen.chat.is_empty() && encode(&seen).len() < 1100);
+}
+
+#[test]
+fn the_skyspire_never_crumbles_whatever_rank_a_patch_gives_it() {
+    let mut island = Island::earnest(hearth(&in_earnest()).0, &[ADA]);
+    let text = Driftmoor.write_tables(&[]).replacen("rank = 9", "rank = 0", 1);
+    let tables = Driftmoor.read_tables(&[], &text).unwrap().encoded;
+    island.change(|cell, out| cell.set_catalog(wire::decode(&tables).unwrap(), out));
+    for _ in 0..45 {
+        island.bestow(ADA, &["plank"]);
+        island.act(ADA, build("signpost")).unwrap();
+    }
+    assert_eq!((island.view.buildings.len(), island.view.buildings[0].design.info().shared), (40, true));
 }
