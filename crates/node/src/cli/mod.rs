@@ -262,15 +262,24 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         }
         Command::Join { invite, options } => {
             let old_folder = |world: &_| launcher::ancestors_folder(&os::data_dir(app.name)?, app.game, world);
-            let start = succession::before_joining(app, &dir, invite.join(" ").parse()?, &options, old_folder).await?;
+            let pasted = invite.join(" ");
+            let invite = pasted.parse()?;
+            launcher::check_start(&dir, &pasted)?;
+            let start = succession::before_joining(app, &dir, invite, &options, old_folder).await?;
             Hosting::new(app, &dir, options).run(start).await?
         }
-        Command::Run(options) => Hosting::new(app, &dir, options).run(Start::Run).await?,
+        Command::Run(options) => {
+            launcher::check_start(&dir, "")?;
+            Hosting::new(app, &dir, options).run(Start::Run).await?
+        }
         Command::Refound { from, consent, options } => founding::refound(app, &dir, &from, consent, options).await?,
         Command::Rehearse { from, leave_with_input } => {
             succession::rehearsal::rehearse(app, &dir, &from, leave_with_input).await?
         }
-        Command::Follow { world, options } => succession::follow(app, &dir, world.as_deref(), options).await?,
+        Command::Follow { world, options } => {
+            launcher::check_start(&dir, "")?;
+            succession::follow(app, &dir, world.as_deref(), options).await?
+        }
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
         Command::Moderation(command) => print(&command.run::<P>(&dir).await?),
         Command::Invitations(command) => print(&command.run::<P>(&dir).await?),

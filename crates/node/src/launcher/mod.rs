@@ -29,6 +29,7 @@ use tokio::time::timeout;
 
 use self::access::Access;
 use self::folders::Folders;
+pub use self::parting::check_start;
 use self::peers::Peers;
 pub use self::successors::ancestors_folder;
 use crate::App;

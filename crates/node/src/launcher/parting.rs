@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use store::Folder;
 use wire::Invite;
@@ -123,6 +123,29 @@ pub fn check_way_back(dir: &Path, pasted_invite: &str, has_key: bool) -> Result<
     let is_the_way_out = text_of(&given) == text_of(pasted_invite);
     ensure!(!is_the_way_out && (has_key || is_for_a_move(pasted_invite)), STILL_MOVED);
     Ok(())
+}
+
+/// For a command that is to start the folder's peer. An invite that brings the avatar back takes the move back.
+pub fn check_start(dir: &Path, pasted_invite: &str) -> Result<()> {
+    if check_way_back(dir, pasted_invite, false).is_err() {
+        bail!(
+            "{HAS_MOVED}, and starting it would log that machine out. To bring it back, press “Move my avatar to another \
+             machine” there, and join here with the invite that it shows. If you never played there, delete {}",
+            dir.join(MOVED_FILE).display()
+        );
+    }
+    Ok(take_the_move_back(dir)?)
+}
+
+/// Takes the move back for good if `start` succeeds. The peer would refuse a folder that has moved.
+pub async fn coming_back(dir: &Path, start: impl Future<Output = Result<()>>) -> Result<()> {
+    let given = std::fs::read(dir.join(MOVED_FILE)).ok();
+    take_the_move_back(dir)?;
+    let result = start.await;
+    if let (Err(_), Some(given)) = (&result, given) {
+        std::fs::write(dir.join(MOVED_FILE), given)?;
+    }
+    result
 }
 
 pub fn is_unused(dir: &Path) -> bool {

@@ -267,10 +267,9 @@ impl Launcher {
             if let Some(key) = key {
                 key.luggage.put_down(&Folder::lock(&dir)?)?;
             }
-            self.peers.start(number, &dir, command).await
+            parting::coming_back(&dir, self.peers.start(number, &dir, command)).await
         };
-        self.restart_with(number, &settings, start).await?;
-        Ok(parting::take_the_move_back(&dir)?)
+        self.restart_with(number, &settings, start).await
     }
 
     /// A peer reads its settings when it starts. If `start` fails with these, the world goes on as it was.

@@ -230,3 +230,15 @@ async fn the_doctor_notes_a_slow_uplink_and_a_clock_that_was_set_back() {
     log.set_modified(std::time::SystemTime::now() + std::time::Duration::from_secs(7200)).unwrap();
     assert!(says(&world, "set back by 119 minutes").await.is_some());
 }
+
+#[tokio::test]
+async fn a_folder_whose_avatar_has_moved_is_not_started() {
+    let mut world = World::of(2).await;
+    let invite = world.cli(0, &["invite"]).await.out;
+    world.stop(1, rustix::process::Signal::TERM).await;
+    std::fs::write(world.folder(1).join("avatar-moved"), "").unwrap();
+    for command in [&["run"][..], &["join", invite.trim()]] {
+        let ran = world.cli(1, command).await;
+        assert!(ran.code == 1 && ran.err.contains("has moved to another machine"), "{}", ran.err);
+    }
+}
