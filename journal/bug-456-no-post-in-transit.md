@@ -13,3 +13,5 @@
 **Test.** `post::a_player_whose_crossing_waits_for_a_frozen_destination_can_post`.
 
 **What is left.** By reading, the post still errs if the source is frozen too, if all its hosts run the last release, or if the peer has restarted and does not know the source.
+
+**Taken back** by [1200](bug-1200-fenced-login-posts.md): the destination may be running behind a partition, and taking a new login.

@@ -284,8 +284,13 @@ impl Inquiries {
         self.hold_posts(env, player);
         self.read_marks.tend(env, player, &mut self.serial);
         for Inquiry { client, tag, cell, tries, clearance, .. } in self.open.extract_if(.., |it| now >= it.deadline) {
-            let cell = player.cell().filter(|_| tries == 0 && clearance.is_some()).unwrap_or(cell);
-            let silence = || format!("the hosts of cell {cell} did not answer, or do not have that; try again later");
+            let silence = || match player.cell().filter(|_| tries == 0 && clearance.is_some()) {
+                Some(own) => format!(
+                    "that was not posted: the hosts of cell {own} did not answer, and only they know that this key has not \
+                     logged in somewhere else; try again later"
+                ),
+                None => format!("the hosts of cell {cell} did not answer, or do not have that; try again later"),
+            };
             fail(&mut env.net, client, tag, turned_away.clone().unwrap_or_else(silence));
         }
         let is_over = |it: &mut Inquiry| it.subject == Subject::Changes && it.tries > 0 && now >= it.next;

@@ -19,7 +19,7 @@ impl Inquiries {
         for post in self.open.iter_mut().filter(|it| is_post(it) && now >= it.next) {
             // An earlier clearance that is still to come will do, but asking again repeats what may have been lost.
             if !post.clearance.is_some_and(|it| player.has_clearance(it)) {
-                post.clearance.get_or_insert(player.seek_clearance(env));
+                post.clearance.get_or_insert(player.seek_clearance(now));
             }
             if post.clearance.take_if(|it| player.has_clearance(*it)).is_none() {
                 post.next = now + ASK_AGAIN;

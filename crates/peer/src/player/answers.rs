@@ -4,7 +4,7 @@ use protocol::{Outcome, Refusal, Scene, Staleness, Trouble, Wait};
 use wire::{Bug, CellId, Contact, Time};
 
 use super::standby::Standby;
-use super::{Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
+use super::{Clearance, Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::Whereabouts;
 use crate::env::Env;
 use crate::message::{Answer, Assertion, SessionReply};
@@ -83,7 +83,7 @@ impl Player {
                     reply.asked = reply.asked.max(self.first_sent.unwrap_or(0));
                 }
                 self.seen.on_session_reply(cell, &reply);
-                self.clearances.on_session_reply(reply.asked);
+                self.cleared = self.cleared.max(Clearance(reply.asked));
                 if reply.asked == self.asked {
                     let seen = match &self.place {
                         Place::In(visit) if visit.cell == cell => visit.counted(),
@@ -144,21 +144,11 @@ impl Player {
                 self.request_session_at(if is_futile { now + REQUEST_AGAIN } else { now });
             }
             // They may be of another history, or from before the login that has fenced this one.
-            Answer::InTransit(..) | Answer::StaleRead { .. } if self.checks.are_open() => {}
-            Answer::InTransit(bound, login)
-                if (Some(cell), Some(bound), login) == (self.clearances.source, self.lead, self.login) =>
-            {
-                self.clearances.on_frozen(now)
-            }
+            Answer::StaleRead { .. } if self.checks.are_open() => {}
             // It may come before the order does.
             Answer::StaleRead { scene, .. }
                 if env.game.load_view(&scene.view).is_ok_and(|view| view.rules() > env.game.id().version) => {}
-            Answer::StaleRead { crossings, scene, .. } if scene.cell == cell => {
-                if self.cell() == Some(cell) && scene.stale == Some(Staleness::NoMajority) {
-                    self.clearances.on_frozen(now);
-                }
-                self.on_stale_read(crossings, *scene)
-            }
+            Answer::StaleRead { crossings, scene, .. } if scene.cell == cell => self.on_stale_read(crossings, *scene),
             _ => {}
         }
     }
@@ -206,7 +196,6 @@ impl Player {
         }
         self.actions.islands.on_moved(lead.cell);
         (self.other_lead, self.asked_before_lead) = (None, self.first_sent.map_or(0, |_| self.asked));
-        self.clearances.source = self.cell();
         self.cargo = if let Place::In(visit) = &self.place { Some(visit.private.clone()) } else { None };
         self.interrupt(env.net.now, self.cell().is_some_and(|cell| cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });

@@ -4,7 +4,7 @@ use api::{Reply, Request};
 use driftmoor_sim::Sim;
 use rules::{Action, Letter};
 use stage::PeerNo;
-use stage::scenario::DiskFate;
+use stage::scenario::{Direction, DiskFate};
 
 use crate::earlier_rules::{under_rules_18, under_rules_18_and_the_latest, update_all};
 use crate::requests::{PLAYER, tell, world};
@@ -113,7 +113,7 @@ fn write_long_after_all_was_read(mut sim: Sim, meanwhile: impl FnOnce(&mut Sim))
 }
 
 #[test]
-fn a_player_whose_crossing_waits_for_a_frozen_destination_can_post() {
+fn a_player_whose_crossing_waits_for_a_frozen_destination_posts_nothing_until_that_cell_is_back() {
     let (mut sim, journey, hosts) = towards_trouble();
     let has_a_running_mailbox = |&friend: &PeerNo| {
         let voters = sim.voters(peer::genesis::home_of(sim.population().world(), sim.id(friend)));
@@ -122,14 +122,44 @@ fn a_player_whose_crossing_waits_for_a_frozen_destination_can_post() {
     let friend = sim.all_but(&hosts).into_iter().find(has_a_running_mailbox).unwrap();
     departure(&mut sim, &journey, &hosts);
     hosts.iter().for_each(|host| sim.crash(*host, DiskFate::UnsyncedLost));
+    let is_posted = |reply: &Reply| matches!(reply, Reply::Posted { tag: 77, breach: None });
+    let is_refused =
+        |reply: &Reply| matches!(reply, Reply::Error { message, .. } if message.starts_with("that was not posted"));
+    // From here it looks just like a cell that takes a new login behind a partition.
     for wait in [10, 120] {
         sim.run_for(secs(wait));
         let since = sim.now();
         post(&mut sim, journey.traveller, friend, wait);
-        let is_posted = |reply: &Reply| matches!(reply, Reply::Posted { tag: 77, breach: None });
-        assert!(sim.was_told(journey.traveller, since, is_posted), "after {wait} s");
+        sim.run_for(secs(10));
+        assert!(sim.was_told(journey.traveller, since, is_refused), "after {wait} s");
     }
     assert_eq!(sim.audit_of(journey.traveller, journey.from).outbound.len(), 1);
+    hosts.iter().for_each(|host| sim.restart(*host));
+    sim.gets_through(60, journey.traveller);
+    let since = sim.now();
+    post(&mut sim, journey.traveller, friend, 0);
+    assert!(sim.was_told(journey.traveller, since, is_posted));
+}
+
+#[test]
+fn a_player_who_hears_only_a_minority_of_her_cell_posts_nothing() {
+    let mut sim = Sim::story("peers.online = 30");
+    let cell = sim.cell_of(WRITER).unwrap();
+    let far = sim.majority_of(cell, &[WRITER]);
+    let has_a_near_mailbox = |&friend: &PeerNo| {
+        let voters = sim.voters(peer::genesis::home_of(sim.population().world(), sim.id(friend)));
+        friend != WRITER && 2 * voters.iter().filter(|it| !far.contains(it)).count() > voters.len()
+    };
+    let near = sim.all_but(&far);
+    let friend = near.iter().copied().find(has_a_near_mailbox).unwrap();
+    let other = near.into_iter().find(|it| *it != WRITER && *it != friend).unwrap();
+    sim.partition(&far, Direction::Both);
+    sim.run_for(secs(15));
+    let since = sim.now();
+    post(&mut sim, WRITER, friend, 1);
+    sim.run_for(secs(10));
+    assert!(sim.was_told(WRITER, since, |reply| matches!(reply, Reply::Error { tag: Some(77), .. })));
+    sim.audit_of(other, peer::genesis::home_of(sim.population().world(), sim.id(friend)));
 }
 
 #[test]
