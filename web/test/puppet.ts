@@ -33,6 +33,7 @@ const NO_BANS = {
   muted: [],
   screening: "none" as const,
   left_count: 0,
+  is_takeover_pending: false,
   left_behind: [],
 };
 const WORLD: Omit<WorldInfo, "sandbox"> = { id: "0".repeat(64), seed: 7, width: 5, cells: 23 };

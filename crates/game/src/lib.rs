@@ -98,6 +98,11 @@ pub trait Game: Send + Sync {
         String::new()
     }
 
+    /// The player whose name this intervention erases. The platform then erases the name under which that player joined.
+    fn erased_name(&self, _intervention: &[u8]) -> Option<PlayerId> {
+        None
+    }
+
     /// A cell that nobody has entered, under the *first* rules that were released. The platform then
     /// [upgrades](Cell::upgrade) it to those that its birth names.
     fn create(&self, world: &World, cell: CellId) -> Box<dyn Cell>;

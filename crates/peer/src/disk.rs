@@ -62,6 +62,8 @@ pub(crate) enum Record {
     Doors,
     /// The cell that the player last set out for. It is written sooner than [`Self::Whereabouts`], and the crossing may have failed.
     Bearing,
+    /// The tables that this peer's clients have read, and may be editing.
+    SeenTables,
 }
 
 impl Record {

@@ -3,7 +3,7 @@
 mod altered;
 
 use game::Game;
-use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Hash, PeerId, Planted, Secrets};
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Hash, Order, PeerId, Planted, Secrets};
 
 pub(crate) use self::altered::{Alterations, Altered};
 use crate::chunks::Chunks;
@@ -37,14 +37,13 @@ impl Env {
         }
     }
 
-    /// Keeps an order and passes it on, if it is genuine and outranks the last. Returns whether it did.
-    pub fn take_order(&mut self, order: wire::Order) -> bool {
-        let (record, staff) = (wire::encode(&order), order.staff());
+    /// Keeps what is later in a genuine order, and passes that on. Returns whether anything was.
+    pub fn take_order(&mut self, order: Order) -> bool {
         let is_news = self.net.orders.take(&self.net.world, order);
-        if is_news {
-            self.net.lineages.set_staff(staff);
-            self.disk.put_casually(Record::Order, record);
+        if let Some(latest) = self.net.orders.latest().filter(|_| is_news) {
+            self.disk.put_casually(Record::Order, wire::encode(latest));
             self.disk.hurry();
+            self.net.lineages.set_staff(latest.staff());
             self.net.spread_order();
             self.net.signals.push_back(Signal::Ordered);
         }

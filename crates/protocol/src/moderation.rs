@@ -19,7 +19,7 @@ pub enum Moderation {
         players: Vec<PeerId>,
         seconds: Option<u32>,
     },
-    /// By the banned key, or enough of its first digits.
+    /// By the banned key, or at least its first eight digits.
     Unban {
         key: String,
     },
@@ -86,6 +86,9 @@ pub struct BanList {
     /// Up to a hundred of them.
     #[serde(default)]
     pub left_behind: Vec<LeftRuling>,
+    /// The founder has taken over, and cell 0 has yet to confirm that. Its peer does the rest while it is online.
+    #[serde(default)]
+    pub is_takeover_pending: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]

@@ -60,6 +60,13 @@ impl Game for Driftmoor {
         revision::write(tables)
     }
 
+    fn erased_name(&self, intervention: &[u8]) -> Option<PlayerId> {
+        match decode(intervention) {
+            Ok(Action::Erase { what: crate::Erasure::Name { player }, .. }) => Some(player),
+            _ => None,
+        }
+    }
+
     fn create(&self, world: &World, cell: CellId) -> Box<dyn game::Cell> {
         Box::new(Cell::new(world, cell).under(crate::legacy::FIRST))
     }

@@ -1,22 +1,30 @@
 //! A signed order, by which a running world changes its rules, its tables, or who runs it.
 //!
 //! An order is whole: it says what is to hold, not what is to change. So only the one of highest [`Rank`] is kept, and
-//! whoever has missed some needs only the last. Programs pass on orders that they cannot obey, so this encoding is final.
+//! whoever has missed some needs only the last. Programs pass on orders that they cannot obey, so a release that changes only
+//! the rules cannot change this encoding.
+//!
+//! A takeover may be made by a peer that has missed orders, so it brings no terms of its own. It is *pending* beside whichever
+//! order is the latest, and moves on to a later one when two are [joined](Order::joined). The heir's first order *settles* it.
+
+mod rank;
+mod recovery;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::rank::Rank;
+pub use self::recovery::Recovery;
+use self::recovery::{SignedTakeover, Takeover, Takeovers, number_of};
 use crate::{Bytes, Hash, Identity, Lineage, PeerId, RulesId, Signature, World, encode, encoded_len};
 
 const CHARTER: &str = "driftmoor charter";
-const RECOVERY: &str = "driftmoor recovery key";
-const TAKEOVER: &str = "driftmoor takeover";
 const ORDER: &str = "driftmoor order";
 const LOCK: &str = "driftmoor lock before a release";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
     pub terms: OrderTerms,
-    /// The key that founded the world, and the signature of the one that is the founder's now.
+    /// The key that founded the world, and the founder's signature of the charter.
     founder: (PeerId, Signature),
     /// The founder, or one of her deputies.
     author: (PeerId, Signature),
@@ -45,25 +53,6 @@ pub struct Charter {
     pub recovery: Option<Box<Recovery>>,
 }
 
-/// A second key, which does nothing but say whose key is the founder's.
-///
-/// A thief of her key could name another, and date that as it liked. So the first that a peer or a cell hears of is final.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recovery {
-    pub key: PeerId,
-    /// By the key that founded the world.
-    named: Signature,
-    takeover: Option<(Takeover, Signature)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Takeover {
-    number: u16,
-    by: PeerId,
-    /// The key that founded the world is in other hands.
-    is_first_key_stolen: bool,
-}
-
 /// Who runs a world.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Staff {
@@ -83,37 +72,22 @@ impl Staff {
 impl Charter {
     /// It counts only if `first_key` founded the world.
     pub fn name_recovery_key(&mut self, world: &World, first_key: &Identity, key: PeerId) {
-        let named = first_key.sign(RECOVERY, &encode(&(root(world, first_key.id()), key)));
-        self.recovery = Some(Box::new(Recovery { key, named, takeover: None }));
+        self.recovery = Some(Box::new(Recovery::named(root(world, first_key.id()), first_key, key)));
     }
 
-    fn takeover(&self) -> Option<Takeover> {
-        Some(self.recovery.as_ref()?.takeover?.0)
+    fn takeovers(&self) -> Takeovers {
+        self.recovery.as_ref().map_or(Takeovers::None, |it| it.takeovers)
+    }
+
+    fn set_takeovers(&mut self, takeovers: Takeovers) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.takeovers = takeovers;
+        }
     }
 
     fn founder(&self, first_key: PeerId) -> PeerId {
-        self.takeover().map_or(first_key, |it| it.by)
+        self.takeovers().latest().map_or(first_key, |(it, _)| it.by)
     }
-}
-
-impl Recovery {
-    fn is_genuine(&self, world: &World, first_key: PeerId) -> bool {
-        let root = root(world, first_key);
-        first_key.signed(RECOVERY, &encode(&(root, self.key)), &self.named)
-            && self.takeover.is_none_or(|(it, signed)| self.key.signed(TAKEOVER, &encode(&(root, it)), &signed))
-    }
-}
-
-/// Of two orders the higher holds. Two that were signed at once are told apart by their hashes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Rank {
-    /// `None` until a recovery key is named. It is first, so that nothing that a replaced key signs can outrank it.
-    takeovers: Option<u16>,
-    rules: u16,
-    serial: u32,
-    number: u32,
-    hash: u64,
-    recovery_key: Option<PeerId>,
 }
 
 impl OrderTerms {
@@ -126,7 +100,7 @@ impl OrderTerms {
 }
 
 impl Order {
-    /// It goes into every cell's log and checkpoint, and its tables into every view. A recovery key adds up to 250 bytes.
+    /// It goes into every cell's log and checkpoint, and its tables into every view. A recovery key adds up to 350 bytes.
     pub const MAX_LEN: usize = 12 << 10;
 
     /// Order 0, with which a new world begins under `rules`.
@@ -153,24 +127,52 @@ impl Order {
         Some(Self { terms, founder, author }).filter(|order| order.is_genuine(world))
     }
 
-    /// The terms by which `by` becomes the founder. They count only if `recovery` is the key that this order names.
-    pub fn taken_over(&self, world: &World, recovery: &Identity, by: PeerId, is_stolen: bool) -> OrderTerms {
-        let (mut terms, staff) = (self.unlocked_terms(), self.staff());
-        let number = self.takeovers().saturating_add(1);
+    /// This order, with a pending takeover by which `by` is the founder. It counts only if `recovery` is the key that is named.
+    pub fn taken_over(&self, world: &World, recovery: &Identity, by: PeerId, is_stolen: bool) -> Self {
+        let (number, staff) = (self.takeovers().saturating_add(1), self.staff());
         // A founder who replaces nobody can mean no other key.
         let means_first_key = staff.founder == staff.first_key || staff.founder == by;
         let is_first_key_stolen = staff.is_first_key_stolen || is_stolen && means_first_key;
         let takeover = Takeover { number, by, is_first_key_stolen };
-        let signed = recovery.sign(TAKEOVER, &encode(&(root(world, staff.first_key), takeover)));
-        terms.charter.recovery.iter_mut().for_each(|it| it.takeover = Some((takeover, signed)));
-        // A thief may have used up both counts.
-        (terms.charter.serial, terms.number) = (0, terms.number.min(u32::MAX / 2));
-        terms
+        self.with_pending(Some(takeover.signed(root(world, staff.first_key), recovery)))
+    }
+
+    fn with_pending(&self, pending: Option<SignedTakeover>) -> Self {
+        let mut order = self.clone();
+        order.terms.charter.set_takeovers(self.terms.charter.takeovers().with_pending(pending));
+        order
+    }
+
+    /// Without a pending takeover.
+    pub fn as_signed(&self) -> Self {
+        self.with_pending(None)
+    }
+
+    pub fn has_pending_takeover(&self) -> bool {
+        self.terms.charter.takeovers().pending().is_some()
+    }
+
+    /// This order's terms, with the takeover of whichever of the two ranks higher.
+    pub fn with_takeover_of(&self, other: &Self) -> Self {
+        let higher = if other.rank() > self.rank() { other } else { self };
+        self.with_pending(higher.terms.charter.takeovers().latest())
+    }
+
+    /// The later terms of the two, with the later takeover. Neither order is checked.
+    pub fn joined(&self, other: &Self) -> Self {
+        let has_later_terms = other.rank().as_signed() > self.rank().as_signed();
+        if has_later_terms { other.with_takeover_of(self) } else { self.with_takeover_of(other) }
+    }
+
+    /// What holds for whoever has `last` and learns of this order. `None` if that changes nothing.
+    pub fn after(&self, last: Option<&Self>, world: &World) -> Option<Self> {
+        let next = last.map_or_else(|| self.clone(), |last| last.joined(self));
+        next.supersedes(last.map(Self::rank).unwrap_or_default(), world).then_some(next)
     }
 
     /// How often the recovery key has been used.
     pub fn takeovers(&self) -> u16 {
-        self.terms.charter.takeover().map_or(0, |it| it.number)
+        number_of(self.terms.charter.takeovers().latest())
     }
 
     /// The bytes that count towards [`Self::MAX_LEN`]. A takeover adds none, so no patch can leave it without room.
@@ -192,20 +194,27 @@ impl Order {
 
     /// The terms of a lock on top of this order. It keeps this one's number.
     pub fn locked_terms(&self) -> OrderTerms {
-        let mut terms = OrderTerms { number: self.terms.number.saturating_sub(1), ..self.terms.clone() };
+        let mut terms = self.next_terms();
+        terms.number = terms.number.saturating_sub(1);
         terms.charter.deputies.push(lock());
         terms
     }
 
-    pub fn unlocked_terms(&self) -> OrderTerms {
+    /// What the next order begins from. That lifts a lock, and settles a pending takeover.
+    pub fn next_terms(&self) -> OrderTerms {
         let mut terms = self.terms.clone();
         terms.charter.deputies.retain(|it| *it != lock());
+        if let Some(pending) = terms.charter.takeovers().pending() {
+            terms.charter.set_takeovers(Takeovers::Settled(pending));
+            // A thief may have used up both counts.
+            (terms.charter.serial, terms.number) = (0, terms.number.min(u32::MAX / 2));
+        }
         terms
     }
 
     pub fn staff(&self) -> Staff {
         let (first_key, charter) = (self.founder.0, &self.terms.charter);
-        let is_first_key_stolen = charter.takeover().is_some_and(|it| it.is_first_key_stolen);
+        let is_first_key_stolen = charter.takeovers().latest().is_some_and(|(it, _)| it.is_first_key_stolen);
         Staff {
             first_key,
             is_first_key_stolen,
@@ -215,11 +224,11 @@ impl Order {
     }
 
     pub fn is_genuine(&self, world: &World) -> bool {
-        let Self { terms, founder: (first_key, chartered), author: (author, signed) } = self;
+        let Self { terms, founder: (first_key, chartered), author: (author, signed) } = &self.as_signed();
         let Some(root) = root(world, *first_key) else { return false };
         let founder = terms.charter.founder(*first_key);
         (*author == founder || terms.charter.deputies.contains(author))
-            && terms.charter.recovery.as_ref().is_none_or(|it| it.is_genuine(world, *first_key))
+            && self.terms.charter.recovery.as_ref().is_none_or(|it| it.is_genuine(Some(root), *first_key))
             && founder.signed(CHARTER, &encode(&(root, &terms.charter)), chartered)
             && author.signed(ORDER, &encode(&(root, terms)), signed)
     }
@@ -228,15 +237,8 @@ impl Order {
     pub fn supersedes(&self, last: Rank, world: &World) -> bool {
         let rank = self.rank();
         let keeps_recovery_key = last.recovery_key.is_none() || last.recovery_key == rank.recovery_key;
-        rank > last && self.counted_len() <= Self::MAX_LEN && keeps_recovery_key && self.is_genuine(world)
-    }
-
-    pub fn rank(&self) -> Rank {
-        let OrderTerms { charter, number, .. } = &self.terms;
-        let hash = Hash::of(&encode(&self.terms)).short();
-        let recovery_key = charter.recovery.as_ref().map(|it| it.key);
-        let takeovers = recovery_key.map(|_| charter.takeover().map_or(0, |it| it.number));
-        Rank { takeovers, rules: charter.rules.version, serial: charter.serial, number: *number, hash, recovery_key }
+        let is_later = rank > last && rank.as_signed() >= last.as_signed();
+        is_later && self.counted_len() <= Self::MAX_LEN && keeps_recovery_key && self.is_genuine(world)
     }
 
     pub fn rules(&self) -> RulesId {
@@ -295,8 +297,9 @@ mod tests {
         let [safe, thiefs] = [3, 4].map(|byte| Identity::from_secret([byte; 32]));
         last.terms.charter.name_recovery_key(&world, &ann, safe.id());
         let named = Order::sign(&ann, &world, None, last.terms.clone()).unwrap();
-        let take_over =
-            |last: &Order, key| Order::sign(&bo, &world, Some(last), last.taken_over(&world, key, bo.id(), true));
+        let take_over = |last: &Order, key| {
+            Order::sign(&bo, &world, Some(last), last.taken_over(&world, key, bo.id(), true).next_terms())
+        };
 
         (last.terms.charter.serial, last.terms.charter.rules.version) = (u32::MAX, u16::MAX);
         let bid = Order::sign(&ann, &world, None, last.terms.clone()).unwrap();
@@ -314,6 +317,28 @@ mod tests {
         let rescue = take_over(&named, &safe).unwrap();
         assert!(rescue.supersedes(bid.rank(), &world) && !bid.supersedes(rescue.rank(), &world));
         assert_eq!(Order::sign(&ann, &world, Some(&rescue), rescue.terms.clone()), None);
+    }
+
+    #[test]
+    fn a_pending_takeover_keeps_the_later_terms_whichever_is_heard_of_first() {
+        let (ann, bo, world, mut last) = studio();
+        let safe = Identity::from_secret([3; 32]);
+        last.terms.charter.name_recovery_key(&world, &ann, safe.id());
+        let named = Order::sign(&ann, &world, None, last.terms).unwrap();
+        let patch =
+            Order::sign(&ann, &world, None, OrderTerms { tables: "medal".into(), ..named.next_terms() }).unwrap();
+        let stale = named.taken_over(&world, &safe, bo.id(), true);
+        assert!(stale.supersedes(named.rank(), &world) && !stale.supersedes(patch.rank(), &world));
+
+        let both = stale.after(Some(&patch), &world).unwrap();
+        assert_eq!(patch.after(Some(&stale), &world).as_ref(), Some(&both));
+        assert_eq!((both.as_signed(), both.staff().founder), (patch, bo.id()));
+        assert_eq!(Order::sign(&ann, &world, Some(&both), both.next_terms()), None);
+        assert!(!named.taken_over(&world, &ann, ann.id(), false).is_genuine(&world));
+
+        let settled = Order::sign(&bo, &world, Some(&both), both.next_terms()).unwrap();
+        assert_eq!(settled.after(Some(&both), &world).as_ref(), Some(&settled));
+        assert_eq!(both.after(Some(&settled), &world), None);
     }
 
     #[test]

@@ -52,6 +52,7 @@ impl Game for GuardedGame {
         fn read_tables(self: &Self, in_force: &[u8], text: &str) -> Result<Tables, String>, or Err(PANICKED.into());
         fn check_tables(self: &Self, rules: u16, in_force: &[u8], tables: &[u8]) -> Result<(), String>, or Err(PANICKED.into());
         fn write_tables(self: &Self, tables: &[u8]) -> String, or String::new();
+        fn erased_name(self: &Self, intervention: &[u8]) -> Option<PlayerId>, or None;
         fn recall(self: &Self, view: Bytes, private: Bytes) -> Result<(Bytes, Bytes), Malformed>, or Err(Malformed);
         fn inspect(self: &Self, action: &[u8]) -> Result<Intent, Malformed>, or Err(Malformed);
         fn check_length(self: &Self, action: &[u8], is_posted: bool) -> Result<(), Breach>, or Ok(());

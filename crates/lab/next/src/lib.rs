@@ -99,6 +99,10 @@ impl Game for Next {
         Driftmoor.write_tables(tables)
     }
 
+    fn erased_name(&self, intervention: &[u8]) -> Option<PlayerId> {
+        Driftmoor.erased_name(intervention)
+    }
+
     fn create(&self, world: &World, cell: CellId) -> Box<dyn game::Cell> {
         Box::new(Cell { inner: Driftmoor.create(world, cell), shouts: None })
     }

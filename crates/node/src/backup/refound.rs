@@ -147,7 +147,7 @@ fn new_world(game: &'static dyn Game, sources: &[Source], order: Option<Order>, 
     }
     let survey_of = if leeway.newest { Survey::of_newest } else { Survey::of_fitting };
     let survey = survey_of(game, old, snapshots)?.with_order(order);
-    check_rules(game, survey.order())?;
+    check_rules(game, survey.order().as_ref())?;
     let mut new = survey.refound(old.succeeded_by(random()), |hash| at_hand.contains(&hash));
     for source in sources {
         new.compare_with(&source.witnessed);

@@ -13,6 +13,7 @@ use qrcode::{EcLevel, QrCode};
 use wire::{Invite, PeerId, Screening};
 
 use super::Client;
+use super::players::FEWEST_DIGITS;
 use super::text::{Sheet, list, player};
 use crate::words::IN_A_BROWSER;
 
@@ -164,7 +165,7 @@ async fn expel<P: super::Play>(
 ) -> Result<String> {
     let mut targets = match link {
         Some(link) => vec![tree.unlisted_guest(who, &link)?],
-        None => tree.find(who, true)?,
+        None => tree.expellees(who)?,
     };
     targets.retain(|(invite, _)| invite.is_below_you);
     ensure!(!targets.is_empty(), "only whoever invited them can expel them, or somebody above");
@@ -235,6 +236,15 @@ pub(super) async fn members(client: &Client) -> Result<Vec<PeerId>> {
     Ok(Tree::below(client, founder).await?.guests().chain([founder]).collect())
 }
 
+/// The keys whose home cells may list the name under which `player` joined: the first key, whose home has the inbox, and
+/// the player's inviters. With whether all invites could be looked at.
+pub(super) async fn listers(client: &Client, player: PeerId) -> Result<(Vec<PeerId>, bool)> {
+    let first_key = client.status().await?.lineage.first().map_or(client.player(), |it| it.peer);
+    let tree = Tree::below(client, first_key).await?;
+    let used = tree.invites.values().flatten().filter(|it| it.guests.iter().any(|guest| guest.peer == player));
+    Ok((used.map(|it| it.maker).chain([first_key]).collect(), tree.is_complete))
+}
+
 /// The invites of one player, and of everybody below.
 struct Tree {
     top: PeerId,
@@ -298,21 +308,21 @@ impl Tree {
     }
 
     /// The one invite that `words` mean, or `with_players`, the one guest with each invite that it came by.
+    /// A guest who is out still counts as a match, so that the same words never come to mean anybody else.
     fn find(&self, words: &str, with_players: bool) -> Result<Vec<(&Invitation, Option<PeerId>)>> {
         let code = words.parse::<Invite>().ok().map(|invite| invite.code.id());
-        let begins = |hex: String| words.len() >= 4 && hex.starts_with(words);
+        let begins = |hex: String| words.len() >= FEWEST_DIGITS && hex.starts_with(words);
         let mut found = Vec::new();
         for invite in self.invites.values().flatten() {
             let is_it = begins(invite.id.0.to_string()) || invite.label == words && !words.is_empty();
             let is_guest = |it: &&Guest| begins(it.peer.to_string()) || it.name.as_deref() == Some(words);
-            let guests = invite.guests.iter().filter(|it| with_players && !self.is_out_for_good(it)).filter(is_guest);
+            let guests = invite.guests.iter().filter(|_| with_players).filter(is_guest);
             let before = found.len();
             found.extend(guests.map(|guest| (invite, Some(guest.peer))));
             let is_pasted = code.is_some() && invite.code == code;
             found.extend(((is_it || is_pasted) && found.len() == before).then_some((invite, None)));
         }
-        if let Some(key) = words.parse::<PeerId>().ok().filter(|_| with_players && found.is_empty()) {
-            ensure!(self.guests().all(|it| it != key), "nothing was changed: player {key:.8} is expelled already");
+        if with_players && found.is_empty() && words.parse::<PeerId>().is_ok() {
             ensure!(
                 self.invites.values().flatten().all(|it| !it.is_public),
                 "nothing was changed: no invite below you lists that key. If it came by a public link, name that with \
@@ -326,6 +336,29 @@ impl Tree {
         }
         let advice = self.gap().unwrap_or("See `driftmoor invites`.");
         ensure!(!found.is_empty(), "there is no such invite or player below you. {advice}");
+        Ok(found)
+    }
+
+    /// What `expel` is to put out by these words.
+    fn expellees(&self, words: &str) -> Result<Vec<(&Invitation, Option<PeerId>)>> {
+        let mut found = self.find(words, true)?;
+        match found[0] {
+            (_, Some(key)) => {
+                found.retain(|(invite, _)| invite.guests.iter().any(|it| it.peer == key && !self.is_out_for_good(it)));
+                ensure!(!found.is_empty(), "nothing was changed: player {key:.8} is expelled already");
+            }
+            // The label may be a name that the expelled guest is no longer shown with.
+            (invite, None) if invite.label == words => {
+                let out = invite.guests.iter().filter(|it| it.expelled_by.is_some()).count();
+                ensure!(
+                    out == 0 || out == invite.guests.len(),
+                    "nothing was changed: a guest of that invite is expelled already. To expel its other guests too, \
+                     name it by its id, {:.8}",
+                    invite.id.0
+                );
+            }
+            (_, None) => {}
+        }
         Ok(found)
     }
 
@@ -387,27 +420,62 @@ fn terms(Invitation { id, label, uses, expires, closed, is_public, guests, scree
     format!("invite {:.8}{label}: {state}{uses}{screening}{public}", id.0)
 }
 
-#[test]
-fn a_key_that_a_public_link_does_not_list_means_that_link_only_if_it_is_named() {
-    let [me, friend, stranger] = [1, 2, 3].map(|byte| PeerId([byte; 32]));
-    let invite = |label: &str, guests: Vec<Guest>| Invitation {
-        id: wire::Branch(wire::Hash::of(label.as_bytes())),
-        maker: me,
-        code: None,
-        label: label.into(),
-        uses: None,
-        expires: None,
-        screening: Screening::None,
-        closed: None,
-        is_public: guests.is_empty(),
-        guests,
-        is_below_you: true,
-    };
-    let expelled = Guest { peer: friend, name: None, expelled_by: Some(me), has_moved: None };
-    let invites = [(me, vec![invite("Bo", vec![expelled]), invite("all", Vec::new())])].into();
-    let tree = Tree { top: me, invites, unanswered: BTreeSet::new(), is_complete: true, lineage: vec![me] };
-    for (key, why) in [(friend, "expelled already"), (stranger, "--link")] {
-        assert!(tree.find(&key.to_string(), true).unwrap_err().to_string().contains(why));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ME: PeerId = PeerId([1; 32]);
+
+    fn invite(label: &str, guests: Vec<Guest>) -> Invitation {
+        Invitation {
+            id: wire::Branch(wire::Hash::of(label.as_bytes())),
+            maker: ME,
+            code: None,
+            label: label.into(),
+            uses: None,
+            expires: None,
+            screening: Screening::None,
+            closed: None,
+            is_public: guests.is_empty(),
+            guests,
+            is_below_you: true,
+        }
     }
-    assert_eq!(["all", "Bo"].map(|link| tree.unlisted_guest(&stranger.to_string(), link).is_ok()), [true, false]);
+
+    fn guest(byte: u8, name: Option<&str>, is_expelled: bool) -> Guest {
+        let (peer, name) = (PeerId([byte; 32]), name.map(String::from));
+        Guest { peer, name, expelled_by: is_expelled.then_some(ME), has_moved: None }
+    }
+
+    fn tree(invites: Vec<Invitation>) -> Tree {
+        let invites = [(ME, invites)].into();
+        Tree { top: ME, invites, unanswered: BTreeSet::new(), is_complete: true, lineage: vec![ME] }
+    }
+
+    #[test]
+    fn a_key_that_a_public_link_does_not_list_means_that_link_only_if_it_is_named() {
+        let [friend, stranger] = [2, 3].map(|byte| PeerId([byte; 32]));
+        let tree = tree(vec![invite("Bo", vec![guest(2, None, true)]), invite("all", Vec::new())]);
+        for (key, why) in [(friend, "expelled already"), (stranger, "--link")] {
+            assert!(tree.expellees(&key.to_string()).unwrap_err().to_string().contains(why));
+        }
+        assert_eq!(["all", "Bo"].map(|link| tree.unlisted_guest(&stranger.to_string(), link).is_ok()), [true, false]);
+    }
+
+    #[test]
+    fn the_words_that_have_expelled_one_guest_expel_nobody_else() {
+        let with = |bo| tree(vec![invite("Bo", vec![bo, guest(3, Some("Cy"), false)])]);
+        assert_eq!(with(guest(2, Some("Bo"), false)).expellees("Bo").unwrap()[0].1, Some(PeerId([2; 32])));
+        for name in [Some("Bo"), Some("Robert"), None] {
+            assert!(with(guest(2, name, true)).expellees("Bo").unwrap_err().to_string().contains("expelled already"));
+        }
+        let namesakes = tree(vec![invite("", vec![guest(2, Some("Bo"), true), guest(3, Some("Bo"), false)])]);
+        assert!(namesakes.expellees("Bo").is_err());
+    }
+
+    #[test]
+    fn a_word_is_not_taken_for_the_first_few_digits_of_a_key() {
+        let tree = tree(vec![invite("", vec![guest(0xda, Some("Bo"), false)])]);
+        assert_eq!(["dada", "dadadada"].map(|it| tree.expellees(it).is_ok()), [false, true]);
+    }
 }

@@ -29,8 +29,8 @@ pub enum Command {
     },
     /// Lift a ban
     Unban {
-        /// The key, or its first digits
-        key: String,
+        /// The key, or its first digits as `bans` shows them
+        key: Digits,
     },
     /// Show who runs the world, the latest bans, and whom you have muted
     Bans {
@@ -179,7 +179,9 @@ impl Command {
                 let done = "Renewed. `driftmoor bans` lists any that are still left behind";
                 (done.into(), Moderation::Renew { keys: Some(keys).filter(|_| !all) })
             }
-            Self::Unban { key } => ("The ban is lifted".into(), Moderation::Unban { key }),
+            Self::Unban { key } => {
+                (format!("The ban is lifted from {key:.16}"), Moderation::Unban { key: key.to_string() })
+            }
             Self::Appoint { player } => ("Appointed".into(), Moderation::Appoint { player: one(player).await? }),
             Self::Dismiss { player, undo } => {
                 ("Dismissed".into(), Moderation::Dismiss { player: one(player).await?, undo })
@@ -187,14 +189,19 @@ impl Command {
             Self::Recovery(command) => command.prepare(&client).await?,
         };
         let began = Instant::now();
-        while let Err(error) = client.moderate(Some(change.clone())).await {
-            if error.to_string() != STILL_FETCHING || began.elapsed() > LONGEST_FETCH {
-                bail!("{error}{caution}");
+        let list = loop {
+            match client.moderate(Some(change.clone())).await {
+                Ok(list) => break list,
+                Err(error) if error.to_string() == STILL_FETCHING && began.elapsed() <= LONGEST_FETCH => {}
+                Err(error) => bail!("{error}{caution}"),
             }
-        }
+        };
         // A takeover may have gone ahead without any cell, and an order's rulings follow it.
         let advice = match change {
             Moderation::Ban { .. } | Moderation::Unban { .. } | Moderation::Approve { .. } => "",
+            _ if list.is_takeover_pending => {
+                " Cell 0 has yet to confirm that. Keep this peer online until `bans` no longer says so, and still names you."
+            }
             _ => " Keep this peer online for a minute, so that the others hear of it.",
         };
         Ok(format!("{done}.{advice}"))
@@ -257,6 +264,9 @@ fn describe(list: BanList) -> String {
         sheet.line("You are on probation, until a moderator approves of you.");
     }
     founder.inspect(|key| sheet.line(&format!("Founder: {key}")));
+    if list.is_takeover_pending {
+        sheet.line("  Cell 0 has yet to confirm that takeover, for which the founder's peer must be online.");
+    }
     sheet.line(&format!("Recovery key: {}", recovery_key.map_or("none".into(), |key| key.to_string())));
     sheet.line(&format!("Muted by you: {}", muted.len()));
     muted.iter().for_each(|key| sheet.line(&format!("  {key}")));

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use wire::PlayerId;
 
 use super::Play;
+use super::players::FEWEST_DIGITS;
 use super::text::{list, player};
 
 /// A frozen cell must not hold up the expulsion of whoever froze it.
@@ -21,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub async fn check<P: Play>(dir: &Path, words: &str, targets: &[(&Invitation, Option<PlayerId>)]) -> Result<bool> {
     let id_of =
         |(invite, guest): &(&Invitation, Option<PlayerId>)| guest.map_or(invite.id.0.to_string(), |it| it.to_string());
-    if words.len() >= 4 && targets.iter().all(|target| id_of(target).starts_with(words)) {
+    if words.len() >= FEWEST_DIGITS && targets.iter().all(|target| id_of(target).starts_with(words)) {
         return Ok(false);
     }
     let is_named = |key| targets.iter().any(|&(_, guest)| guest == Some(key));

@@ -4,16 +4,17 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail};
+use game::Game;
 use protocol::{Ban, LeftRuling, Moderation};
 use tokio::time::timeout;
-use wire::{KeyText, PeerId};
+use wire::{CellId, KeyText, PeerId};
 
 use super::{Client, Play};
 use crate::banned_keys::banned_here;
 
 /// As many as `look` shows.
-const FEWEST_DIGITS: usize = 8;
+pub const FEWEST_DIGITS: usize = 8;
 /// For the cells that may show a key. One that is frozen must not hold up a ban.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -32,6 +33,12 @@ impl std::str::FromStr for Digits {
                 bail!("this has {} digits. Give a key's 64, or at least its first {FEWEST_DIGITS}", digits.len())
             }
         }
+    }
+}
+
+impl std::fmt::Display for Digits {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
     }
 }
 
@@ -86,6 +93,13 @@ pub async fn shown<P: Play>(dir: &Path, sought: &[Digits]) -> Result<Vec<PeerId>
         known.extend(found.into_iter().flatten().flat_map(|it| it.latest).filter_map(|it| it.player));
     }
     Ok(known)
+}
+
+/// The cells that may keep the name under which `player` joined, and whether there can be no others.
+pub async fn cells_that_list(dir: &Path, game: &dyn Game, player: PeerId) -> Result<(BTreeSet<CellId>, bool)> {
+    let world = store::read_profile(dir, game)?.context("this folder has no world")?.world;
+    let (listers, is_complete) = super::invitations::listers(&Client::in_folder(dir).await?, player).await?;
+    Ok((listers.into_iter().map(|it| peer::genesis::home_of(&world, it)).collect(), is_complete))
 }
 
 #[test]

@@ -200,3 +200,21 @@ async fn so_are_those_of_one_that_another_peer_has_banned() {
     drop(world);
     assert_eq!(muted.code, 0, "{}", muted.err);
 }
+
+#[tokio::test]
+async fn an_erased_name_leaves_the_inbox_and_its_inviters_list() {
+    let mut world = World::of(2).await;
+    let link = ok(&world, 1, &["invite", "--probation"]).await;
+    let troll = world.add(&["join", link.trim()]).await;
+    let (player, founder) = (world.client(troll).player(), world.client(0));
+    let listed = async || founder.inbox().await.ok()?.newcomers.into_iter().find(|it| it.player == player);
+    let name = eventually("it is in the inbox", listed).await.name;
+    fresh(world.client(troll)).await;
+    ok(&world, 0, &["erase", "name", &player.to_string()]).await;
+    ok(&world, 0, &["backup", world.folder(0).with_extension("backup").to_str().unwrap()]).await;
+    let backup = std::fs::read(world.folder(0).with_extension("backup")).unwrap();
+    // As a cell lists a guest.
+    let entry = wire::encode(&(player, &name));
+    assert!(!name.is_empty() && !backup.windows(entry.len()).any(|it| *it == *entry));
+    assert_eq!(listed().await.unwrap().name, "");
+}

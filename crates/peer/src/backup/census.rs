@@ -63,9 +63,8 @@ impl Census {
         keep_latest(&mut self.residents, state.residents());
         let outbound = state.border.outbound.iter();
         self.outbound.extend(outbound.map(|(&number, (to, traveller))| (state.id(), number, *to, traveller.clone())));
-        let rank = self.order.as_ref().map(Order::rank).unwrap_or_default();
-        if let Some(order) = state.order().filter(|it| it.rank() != rank && it.supersedes(rank, world)) {
-            self.order = Some(order.clone());
+        if let Some(order) = state.order().and_then(|it| it.after(self.order.as_ref(), world)) {
+            self.order = Some(order);
         }
     }
 

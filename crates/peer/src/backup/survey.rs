@@ -114,11 +114,10 @@ impl Survey {
     }
 
     /// The order that holds, of that one and the cells'.
-    pub fn order(&self) -> Option<&Order> {
+    pub fn order(&self) -> Option<Order> {
         let states = self.states().chain(&self.older).chain(self.beyond.states.values());
-        states.filter_map(State::order).fold(self.order.as_ref(), |last, order| {
-            if order.supersedes(last.map(Order::rank).unwrap_or_default(), &self.world) { Some(order) } else { last }
-        })
+        let orders = states.filter_map(State::order);
+        orders.fold(self.order.clone(), |last, order| order.after(last.as_ref(), &self.world).or(last))
     }
 
     /// Whether one of the snapshots is of an era that its cell has left, or of a birth that was given up.

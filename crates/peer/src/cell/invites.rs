@@ -125,6 +125,13 @@ impl Invites {
         Listing { makers: self.of(maker).cloned().collect(), is_full: self.is_full_for(maker), full: full.collect() }
     }
 
+    pub fn erase_name(&mut self, player: PeerId) {
+        let guests = self.0.iter_mut().flat_map(|maker| &mut maker.invites).flat_map(|invite| &mut invite.guests);
+        for (_, name) in guests.filter(|(guest, _)| *guest == player) {
+            name.clear();
+        }
+    }
+
     pub fn withdraw_all(&mut self) {
         self.0.iter_mut().flat_map(|maker| &mut maker.invites).for_each(|invite| invite.is_withdrawn = true);
     }

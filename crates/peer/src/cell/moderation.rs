@@ -32,6 +32,8 @@ pub(crate) enum Matter {
     Intervene(Bytes),
     /// For the root to hold. Anybody may file an expulsion, and a moderator keys and its own pages.
     File(Vec<Filing>),
+    /// An intervention that erases this player's name. The cell's invites and inbox lose it too.
+    EraseName(Bytes, PlayerId),
 }
 
 /// Signed for one cell.
@@ -68,7 +70,7 @@ impl Submission {
     }
 
     pub fn is_intervention(&self) -> bool {
-        matches!(self.matter, Matter::Intervene(_))
+        matches!(self.matter, Matter::Intervene(_) | Matter::EraseName(..))
     }
 
     /// Whether it is about the inbox, which is in no copy.
@@ -149,15 +151,30 @@ impl State {
                 let newcomers = wire::Set::from_iter(newcomers);
                 self.inbox.contents.newcomers.retain(|it| !newcomers.contains(&it.player));
             }
-            Matter::Intervene(action) => {
-                let mut postmarks = std::mem::take(&mut self.postmarks);
-                let intervene = || self.play(setting, None, |game, effects| game.intervene(&action, effects)).err();
-                let breach = postmarks.once_for(by, &encode(&submission.signature), intervene);
-                self.postmarks = postmarks;
-                return breach.map_or(Ok(()), |it| Err(Declined::Breach(it)));
+            Matter::Intervene(action) => return self.intervene(setting, by, &submission.signature, &action),
+            Matter::EraseName(action, player) => {
+                self.invites.erase_name(player);
+                for newcomer in self.inbox.contents.newcomers.iter_mut().filter(|it| it.player == player) {
+                    newcomer.name.clear();
+                }
+                return self.intervene(setting, by, &submission.signature, &action);
             }
         }
         Ok(())
+    }
+
+    fn intervene(
+        &mut self,
+        setting: &mut Setting,
+        by: PlayerId,
+        signature: &Signature,
+        action: &[u8],
+    ) -> Result<(), Declined> {
+        let mut postmarks = std::mem::take(&mut self.postmarks);
+        let intervene = || self.play(setting, None, |game, effects| game.intervene(action, effects)).err();
+        let breach = postmarks.once_for(by, &encode(signature), intervene);
+        self.postmarks = postmarks;
+        breach.map_or(Ok(()), |it| Err(Declined::Breach(it)))
     }
 }
 

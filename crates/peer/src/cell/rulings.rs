@@ -22,14 +22,56 @@ pub(crate) type KeyPrefix = [u8; 8];
 pub(crate) struct Ruling {
     /// In seconds since 1970, but later than any ruling on that key of which its signer knew.
     pub date: u32,
-    /// Zero lifts a ban, and the greatest is for good.
+    /// When a ban ends, and the greatest is for good. The least numbers are no dates, and say what else the ruling is.
     pub until: u32,
 }
 
+/// A signer has one ruling of each kind on a key. The kinds leave each other alone, whatever bytes the key has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum RulingKind {
+    /// Or its lift.
+    Ban,
+    Reach,
+    Approval,
+    Undo,
+    /// A tally, or what protocol 24 signed for anything but a ban. Only its name says what it is.
+    Unmarked,
+}
+
 impl Ruling {
+    /// The values of `until` that are no dates. Those of protocol 24 were 0, and 1 for [`Self::UNDO_OF_BANS`].
+    pub const UNMARKED_UNDO_OF_BANS: u32 = 1;
+    pub const LIFT: u32 = 2;
+    pub const REACH: u32 = 3;
+    pub const APPROVAL: u32 = 4;
+    pub const UNDO: u32 = 5;
+    pub const UNDO_OF_BANS: u32 = 6;
+    pub const FIRST_DATE: u32 = 7;
+
+    pub fn kind(self) -> RulingKind {
+        match self.until {
+            0 | Self::UNMARKED_UNDO_OF_BANS => RulingKind::Unmarked,
+            Self::REACH => RulingKind::Reach,
+            Self::APPROVAL => RulingKind::Approval,
+            Self::UNDO | Self::UNDO_OF_BANS => RulingKind::Undo,
+            Self::LIFT | Self::FIRST_DATE.. => RulingKind::Ban,
+        }
+    }
+
+    /// An approval, a lift, or a fact about other rulings.
+    pub fn bans_nobody(self) -> bool {
+        self.until < Self::FIRST_DATE
+    }
+
     /// `None` if it is for good.
     pub fn end(self) -> Option<u32> {
         (self.until < u32::MAX).then_some(self.until)
+    }
+
+    /// Whether it leaves nothing of `other`, which has the same name. In stored logs bans and unmarked lifts replace each other.
+    fn replaces(self, other: Self) -> bool {
+        let is_of_protocol_24 = |it: Self| it.kind() == RulingKind::Unmarked || !it.bans_nobody();
+        self >= other && (self.kind() == other.kind() || is_of_protocol_24(self) && is_of_protocol_24(other))
     }
 }
 
@@ -74,7 +116,8 @@ pub(crate) struct HeldRulings {
 impl BanPage {
     /// Whether it says all that `other` does, or something later.
     fn replaces(&self, other: &Self) -> bool {
-        let has = |(name, old): &(KeyPrefix, Ruling)| self.rulings.iter().any(|(it, new)| it == name && new >= old);
+        let has =
+            |(name, old): &(KeyPrefix, Ruling)| self.rulings.iter().any(|(it, new)| it == name && new.replaces(*old));
         self.by == other.by && other.rulings.iter().all(has)
     }
 }

@@ -17,7 +17,9 @@ impl Coordinator {
             ModerationRequest::Submit(submission) => match submission.matter {
                 Matter::Report { .. } if net.inbox_cell() != Some(self.cell) => return,
                 Matter::File(_) if self.cell != tree::ROOT => return,
-                Matter::Resolve { .. } | Matter::Intervene(_) if !is_moderator => return net.tell_any_rank(&from),
+                Matter::Resolve { .. } | Matter::Intervene(_) | Matter::EraseName(..) if !is_moderator => {
+                    return net.tell_any_rank(&from);
+                }
                 ref matter if let Some(result) = state.foregone(from.id, matter) => ModerationAnswer::Done(result),
                 _ if !submission.is_from(from.id, &net.world, self.cell) => return,
                 _ => {

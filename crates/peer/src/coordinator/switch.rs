@@ -22,7 +22,7 @@ pub(super) struct OrderQuestion {
 
 /// An order that is committed spreads even if its signer has gone.
 pub(super) fn spread_applied_order(desk: &mut Desk) {
-    let is_news = desk.state.id() == tree::ROOT && desk.state.rank() > desk.env.net.orders.rank();
+    let is_news = desk.state.id() == tree::ROOT && desk.state.rank().adds_to(desk.env.net.orders.rank());
     if let Some(order) = desk.state.order().filter(|_| is_news) {
         desk.env.take_order(order.clone());
     }
@@ -61,18 +61,23 @@ impl Coordinator {
         })
     }
 
+    /// What this peer's latest order makes of the cell's own, whose terms may be later than those beside a pending takeover.
+    fn due_order(&self, desk: &Desk) -> Option<Order> {
+        let orders = &desk.env.net.orders;
+        let latest = orders.latest().filter(|_| orders.rank() > desk.state.rank())?;
+        let due = desk.state.order().map_or_else(|| latest.clone(), |own| own.joined(latest));
+        (can_run(desk, due.rules(), 0) && due.rank() > self.proposed_order).then_some(due)
+    }
+
     /// What must come before anything new is done.
     /// The base rules come first, so that no order's tables are taken up under earlier ones.
     pub(super) fn heading(&self, desk: &Desk) -> Vec<Command> {
-        let orders = &desk.env.net.orders;
-        let due = orders.latest().filter(|_| orders.rank() > desk.state.rank().max(self.proposed_order));
-        let (order, signed_on) = match due.filter(|order| can_run(desk, order.rules(), 0)) {
+        let (order, signed_on) = match self.due_order(desk) {
             Some(order) => (Some(order), None),
-            None => (self.offered_order(desk), Some(desk.state.rank())),
+            None => (self.offered_order(desk).cloned(), Some(desk.state.rank())),
         };
         let rebase = desk.state.lacks_base().then(|| Command::Rebase(desk.env.game.base()));
-        let switch =
-            order.map(|it| Command::Switch { order: Box::new(it.clone()), signed_on: signed_on.map(Box::new) });
+        let switch = order.map(|it| Command::Switch { order: Box::new(it), signed_on: signed_on.map(Box::new) });
         rebase.into_iter().chain(switch).collect()
     }
 
@@ -84,11 +89,14 @@ impl Coordinator {
     }
 }
 
+/// No cell goes back to earlier rules, since its avatars and things may need the later ones.
+///
 /// A voter that lacks the rules halts at the switch. So it takes a majority that has them, and either half of the rest
 /// too, which is seven of nine, or all who are running. Meanwhile the membership controller replaces the others.
 /// The seven must be running, or the majority might need one who halts. One that has not said what it runs is `presumed` to have those.
 fn can_run(desk: &Desk, rules: RulesId, presumed: u16) -> bool {
-    if desk.env.game.opens(rules).is_err() {
+    let goes_back = rules.version.max(desk.env.game.base().version) < desk.state.rules_version();
+    if goes_back || desk.env.game.opens(rules).is_err() {
         return false;
     }
     if rules.version <= desk.state.rules_version().max(desk.env.game.base().version) {

@@ -305,10 +305,6 @@ impl Host {
         }
     }
 
-    pub fn show_transit(&mut self, env: &mut Env, from: Contact, cell: CellId) {
-        self.touch(cell).into_iter().for_each(|replica| replica.show_transit(env, from));
-    }
-
     pub fn on_check(&self, env: &mut Env, from: Contact, cell: CellId, assertion: Box<Assertion>) {
         self.replicas.get(&cell).inspect(|replica| replica.on_check(env, from, assertion));
     }

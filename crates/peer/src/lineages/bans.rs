@@ -16,8 +16,8 @@ use serde::Serialize;
 use wire::{Bytes, Hash, Identity, Lineage, Map, PeerId, Screening, Staff, World, decode, encode};
 
 pub(crate) use self::legacy::Inherited;
-pub(crate) use self::standing::bans_nobody;
 use crate::Key;
+use crate::cell::RulingKind;
 use crate::io::PEER_SHELF;
 use crate::message::{BanPage, KeyPrefix, Ruling};
 
@@ -40,6 +40,9 @@ const INHERITED: u8 = BUCKETS + 3;
 const OUTGOING: u8 = BUCKETS + 4;
 const SIGNED_PAGE: &str = "driftmoor bans";
 
+/// What a ruling is about. A signer's later ruling on a subject replaces its earlier one.
+type Subject = (KeyPrefix, RulingKind);
+
 #[derive(Default)]
 pub(crate) struct Bans {
     /// By this peer's clock, in seconds since 1970.
@@ -57,9 +60,11 @@ pub(crate) struct Bans {
     is_outgoing_unstored: bool,
     /// By bucket and id, each with the number of its rulings that count.
     pages: BTreeMap<(u8, u64), (BanPage, u32)>,
-    /// Each signer's latest on each key, with its page's serial and id.
-    rulings: BTreeMap<(KeyPrefix, KeyPrefix), (Ruling, u32, u64)>,
+    /// Each signer's latest on each subject, with its page's serial and id.
+    rulings: BTreeMap<(Subject, KeyPrefix), (Ruling, u32, u64)>,
     pages_by: Map<PeerId, usize>,
+    /// The subjects of undos of bans, each with its signer.
+    called_stolen: BTreeSet<(KeyPrefix, PeerId)>,
     /// A bit for each bucket that has changed since it was stored.
     unstored: u128,
 }
@@ -68,9 +73,8 @@ pub(crate) fn prefix(key: PeerId) -> KeyPrefix {
     key.0.as_chunks().0[0]
 }
 
-/// An approval is a ruling that bans nobody, under this other name of the key. So bans and approvals leave each other alone.
-pub(crate) fn approval(key: PeerId) -> KeyPrefix {
-    key.0.as_chunks().0[1]
+fn by_subject(rulings: impl Iterator<Item = (KeyPrefix, Ruling)>) -> BTreeMap<Subject, Ruling> {
+    rulings.map(|(key, ruling)| ((key, ruling.kind()), ruling)).collect()
 }
 
 /// As players are shown it.
@@ -196,6 +200,13 @@ impl Bans {
         staff.any(|&it| prefix(it) == key)
     }
 
+    /// The keys of earlier founders that the founder has declared stolen.
+    pub fn stolen_keys(&self) -> impl Iterator<Item = KeyPrefix> {
+        let founder = self.staff.as_ref().map(|it| it.founder);
+        let own = self.called_stolen.iter().filter(move |(key, by)| Some(*by) == founder && *key != prefix(*by));
+        own.map(|(key, _)| *key)
+    }
+
     /// This peer and those above it, up to the nearest moderator or founder.
     fn below_staff<'a>(&self, lineage: &'a Lineage) -> impl Iterator<Item = &'a Lineage> {
         lineage.ancestry().take_while(move |&it| match &self.staff {
@@ -208,7 +219,9 @@ impl Bans {
     /// The longest ban of this peer or of anybody above it, with its signer. None passes a moderator, or touches the founder.
     pub fn ban_of(&self, lineage: &Lineage) -> Option<(Ruling, &BanPage)> {
         (!self.is_empty()).then_some(())?;
-        let rulings = self.below_staff(lineage).filter_map(|it| self.ruling_on(prefix(it.peer())));
+        // The guests of a stolen key came by its owner's invites.
+        let takes_it = |it: &&Lineage| *it == lineage || self.stolen_keys().all(|key| key != prefix(it.peer()));
+        let rulings = self.below_staff(lineage).filter(takes_it).filter_map(|it| self.ruling_on(prefix(it.peer())));
         rulings.filter(|(it, _)| self.date < it.until).max_by_key(|(it, _)| it.until)
     }
 
@@ -220,16 +233,11 @@ impl Bans {
         self.below_staff(lineage).map(Lineage::screening).max().unwrap_or_default()
     }
 
-    pub fn approval_of(&self, key: PeerId) -> Option<&BanPage> {
-        self.ruling_on(approval(key)).map(|(_, page)| page)
-    }
-
-    /// The ruling that holds on each key, with its signer.
+    /// The ban or lift that holds on each key, with its signer.
     pub fn all(&self) -> impl Iterator<Item = (KeyPrefix, Ruling, PeerId)> {
-        self.rulings.keys().filter_map(|&(key, signer)| {
-            let (ruling, page) = self.ruling_on(key).filter(|(_, page)| prefix(page.by) == signer)?;
-            Some((key, ruling, page.by))
-        })
+        let mut keys = Vec::from_iter(self.rulings.keys().map(|&((key, _), _)| key));
+        keys.dedup();
+        keys.into_iter().filter_map(|key| self.ruling_on(key).map(|(ruling, page)| (key, ruling, page.by)))
     }
 
     /// The pages that are compared and passed on.
@@ -245,7 +253,7 @@ impl Bans {
 
     /// Whether it has each ruling of this page, or its signer's later one.
     pub fn has_all_of(&self, page: &BanPage) -> bool {
-        page.rulings.iter().all(|&(name, ruling)| self.signed_by(page.by, name) >= Some(ruling))
+        page.rulings.iter().all(|&(name, ruling)| self.signed_by(page.by, (name, ruling.kind())) >= Some(ruling))
     }
 
     /// Zero for an empty bucket.
@@ -276,10 +284,13 @@ impl Bans {
 
     fn insert(&mut self, id: u64, page: BanPage) -> bool {
         let mut counting = 0;
-        for (key, ruling) in BTreeMap::from_iter(page.rulings.iter().copied()) {
-            let (subject, new) = ((key, prefix(page.by)), (ruling, page.serial, id));
+        for (subject, ruling) in by_subject(page.rulings.iter().copied()) {
+            let (subject, new) = ((subject, prefix(page.by)), (ruling, page.serial, id));
             if self.rulings.get(&subject).is_none_or(|known| *known < new) {
                 counting += 1;
+                if ruling.until == Ruling::UNDO_OF_BANS {
+                    self.called_stolen.insert((subject.0.0, page.by));
+                }
                 self.rulings.insert(subject, new).inspect(|&(.., earlier)| self.discount(earlier));
             }
         }
@@ -323,8 +334,8 @@ impl Bans {
         let own = || self.pages.values().map(|(page, _)| page).filter(|page| page.by == by);
         let serial = own().map(|page| page.serial.saturating_add(1)).max().unwrap_or(0);
         let unfinished = own().filter(|page| page.rulings.len() < PAGE).flat_map(|page| &page.rulings);
-        let copied = unfinished.map(|&(key, _)| (key, self.rulings[&(key, prefix(by))].0));
-        let all = standing::in_pairs(&BTreeMap::from_iter(copied.chain(rulings)));
+        let copied = unfinished.map(|&(key, it)| (key, self.rulings[&((key, it.kind()), prefix(by))].0));
+        let all = standing::in_pairs(&by_subject(copied.chain(rulings)));
         (own().count() + all.len().div_ceil(PAGE) <= MAX_PAGES).then_some(())?;
         let page = |rulings: &[_]| {
             let signature = signer.sign(SIGNED_PAGE, &signed_form(world, founder, (serial, rulings))?);

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use wire::{Branch, Hash, Identity, Lineage, Map, PeerId, World, encode, encoded_len};
 
 pub(crate) use self::pardons::Entrant;
+use super::bans::prefix;
 use super::tree::{StoredTree, Tree};
+use crate::message::KeyPrefix;
 use crate::message::{Expulsion, ExpulsionId};
 
 /// Every peer keeps them all. Beyond this, the branch that has signed the most loses one. Their stamps are counted apart.
@@ -96,8 +98,8 @@ pub(crate) struct Expulsions {
     /// In the order in which they are passed on.
     turns: Vec<Key>,
     digest: Option<Hash>,
-    /// A key that has been stolen, and whose expulsions no longer count.
-    disowned: Option<PeerId>,
+    /// The keys that have been stolen, and whose expulsions no longer count.
+    disowned: Vec<KeyPrefix>,
     /// Those that say nothing more than one of a higher signer. They are stored, and count again if that signer is disowned.
     covered: BTreeMap<Key, Verified>,
 }
@@ -245,8 +247,8 @@ impl Expulsions {
 
     /// The same, and those that say nothing more.
     fn absorb(&mut self, expulsions: impl IntoIterator<Item = (Key, Verified)>) -> (bool, Vec<(Key, Verified)>) {
-        let (disowned, mut has_changed, mut spare) = (self.disowned, false, Vec::new());
-        for (key, verified) in expulsions.into_iter().filter(|(_, it)| Some(it.signed.by) != disowned) {
+        let (disowned, mut has_changed, mut spare) = (self.disowned.clone(), false, Vec::new());
+        for (key, verified) in expulsions.into_iter().filter(|(_, it)| !disowned.contains(&prefix(it.signed.by))) {
             if self.all.get(&key).is_none_or(|known| verified.depth < known.depth) {
                 spare.extend(self.all.insert(key, verified).map(|replaced| (key, replaced)));
                 has_changed = true;
@@ -269,9 +271,12 @@ impl Expulsions {
         targets.flat_map(|target| self.taking(target)).any(|other| other.depth < it.depth)
     }
 
-    pub fn disown(&mut self, signer: PeerId) {
-        self.disowned = Some(signer);
-        self.all.retain(|_, it| it.signed.by != signer);
+    pub fn disown(&mut self, signer: KeyPrefix) {
+        if self.disowned.contains(&signer) {
+            return;
+        }
+        self.disowned.push(signer);
+        self.all.retain(|_, it| prefix(it.signed.by) != signer);
         let covered = std::mem::take(&mut self.covered);
         self.add(covered);
         self.index();

@@ -5,7 +5,7 @@ use std::ops::Range;
 use protocol::Admission;
 use wire::{Lineage, PeerId, Rng, Screening, Staff, World};
 
-use super::bans::{BUCKETS, approval, prefix};
+use super::bans::{BUCKETS, prefix};
 use super::family::{Family, identity};
 use super::{Bans, Entrant, Lineages, Scope};
 use crate::message::{BanPage, Expulsion, KeyPrefix, Ruling};
@@ -145,8 +145,7 @@ impl History {
     }
 
     fn approve(&mut self, signer: u32, player: u32) {
-        let name = approval(identity(player).id());
-        self.sign(signer, self.witness.known.bans.decide(identity(signer).id(), name, 0).collect());
+        self.sign(signer, vec![self.witness.known.bans.approve(identity(signer).id(), identity(player).id())]);
     }
 
     fn staff(&self) -> Staff {

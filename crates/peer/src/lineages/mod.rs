@@ -116,8 +116,20 @@ impl Lineages {
     }
 
     pub fn set_staff(&mut self, staff: Staff) {
-        staff.is_first_key_stolen.then(|| self.expulsions.disown(staff.first_key));
+        if staff.is_first_key_stolen {
+            self.expulsions.disown(bans::prefix(staff.first_key));
+        }
         self.bans.set_staff(staff);
+        self.disown_stolen_keys();
+    }
+
+    /// Returns whether that undoes any expulsion.
+    pub fn disown_stolen_keys(&mut self) -> bool {
+        let before = self.expulsions.digest();
+        for key in self.bans.stolen_keys() {
+            self.expulsions.disown(key);
+        }
+        self.expulsions.digest() != before
     }
 
     pub fn may_anybody_be_out(&self) -> bool {

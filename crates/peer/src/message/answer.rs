@@ -77,8 +77,6 @@ pub(crate) enum Answer {
     Listed(bool),
     /// The root's order, unless it is the one that the asker named as the last.
     Order(Tag, Box<(wire::Rank, Option<wire::Order>)>),
-    /// Your avatar has set out for there with this login, and this cell, which runs, has not heard that it has landed.
-    InTransit(Whereabouts, Login),
     /// This cell is frozen, and its log has a departure of your avatar for that one. Ask there too.
     MayHaveGone(CellId, Hint),
     Cut(Tag, super::CutAnswer),

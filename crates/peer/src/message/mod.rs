@@ -143,7 +143,6 @@ impl Message {
                 }
                 RouteTalk::WhichWay => Needs::Nothing,
                 RouteTalk::Peek
-                | RouteTalk::InTransit
                 | RouteTalk::Check(_)
                 | RouteTalk::Checked(..)
                 | RouteTalk::Afar(..)

@@ -108,8 +108,6 @@ pub(crate) enum RouteTalk {
     Stalled(Box<Stall>),
     /// From a member that sees no cause. One that is stalled too answers `Stalled`.
     WhyStalled,
-    /// To any member: is my avatar still on its way from this cell?
-    InTransit,
     /// To any voter: I have only one voter's word for this. Does your log bear it out?
     Check(Box<Assertion>),
     /// A voter that cannot tell says nothing.

@@ -31,13 +31,16 @@ impl Orders {
         self.rank
     }
 
-    /// Returns whether it is the latest now, and was not before.
+    /// Keeps whatever is later in it, the terms or the takeover. Returns whether anything was.
     pub fn take(&mut self, world: &World, order: Order) -> bool {
-        let is_news = order.supersedes(self.rank, world);
-        if is_news {
-            (self.rank, self.latest) = (order.rank(), Some(Box::new(order)));
-        }
-        is_news
+        let Some(next) = order.after(self.latest(), world) else { return false };
+        (self.rank, self.latest) = (next.rank(), Some(Box::new(next)));
+        true
+    }
+
+    /// The latest order, if it has a pending takeover.
+    pub fn pending(&self) -> Option<&Order> {
+        self.latest().filter(|it| it.has_pending_takeover())
     }
 }
 

@@ -152,7 +152,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Bans(BanTalk::Want { .. } | BanTalk::IsApproved(_)) => 400,
         Message::Bans(_) => 100,
         // A whole view, or many events.
-        Message::Route(_, RouteTalk::Peek | RouteTalk::InTransit) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
+        Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
         // A question to each voter.
         Message::Feed(_, FeedTalk::Word(WordTalk::Wanted)) => 100,
         // The same, but a client that reconnects may retry dozens of actions at once.

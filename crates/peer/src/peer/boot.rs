@@ -166,7 +166,7 @@ impl Peer {
         let chores_at = now + CHORES * rng.u32(..100) / 100;
         let announcer = Announcer::load(&env.net, game.base(), record(Record::Announcements));
         let mut peer = Self {
-            signer: super::signing::Signer::new(&env.net),
+            signer: super::signing::Signer::new(record(Record::SeenTables)),
             env,
             host,
             player,

@@ -212,7 +212,7 @@ impl Peer {
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
             Message::Doors(doors) => self.doors.on_told(env, from, doors),
             Message::Order(OrderTalk::Rank(rank)) => env.net.on_rank(&from, rank),
-            Message::Order(OrderTalk::Latest(order)) => _ = env.take_order(*order),
+            Message::Order(OrderTalk::Latest(order)) => self.on_told_order(*order),
             Message::Overview(talk) => self.on_overview_talk(from, talk),
             Message::Providers(None) => env.net.serve_providers(from),
             Message::Providers(Some(table)) => env.take_providers(table),
@@ -269,7 +269,6 @@ impl Peer {
             }
             Message::Route(cell, RouteTalk::WhichWay) => host.give_directions(&mut env.net, from, cell),
             Message::Copies(talk) => self.on_copy_talk(from, talk),
-            Message::Route(cell, RouteTalk::InTransit) => host.show_transit(env, from, cell),
             Message::Route(cell, RouteTalk::Check(assertion)) => host.on_check(env, from, cell, assertion),
             Message::Route(cell, RouteTalk::Checked(assertion, holds)) => {
                 self.player.on_checked(env.net.now, from.id, (cell, *assertion), holds)

@@ -32,7 +32,11 @@ impl Peer {
     }
 
     pub(super) fn intervene(&mut self, asker: Asker, cell: CellId, action: Bytes, nonce: Option<u64>) {
-        self.submit(asker, cell, Matter::Intervene(action), nonce);
+        let matter = match self.env.game.erased_name(&action) {
+            Some(player) => Matter::EraseName(action, player),
+            None => Matter::Intervene(action),
+        };
+        self.submit(asker, cell, matter, nonce);
     }
 
     pub(super) fn read_inbox(&mut self, asker: Asker) {

@@ -44,6 +44,9 @@ const VISITS_AT_ONCE: usize = 16;
 const UNRECORDED: &str = "nothing was withdrawn: that is a long invite which its cell has yet to hear of. Withdraw it by its \
                           whole text, or once its maker has been online";
 
+const UNCONFIRMED_GUEST: &str = "no invite was made: you came by a long invite, and your inviter's home cell has yet to \
+                                 confirm that. Try again once that cell answers";
+
 const NO_ROOM: &str = "this expulsion was not made: the world keeps no more, and it would undo one of your own. Ask the \
                        founder or a moderator for a ban, or have somebody else above that guest expel it";
 
@@ -231,6 +234,11 @@ impl Peer {
         }
         if let Task::Forecast(_) = request.task {
             return self.walk_on(request);
+        }
+        // Its own invite may have been withdrawn, and its guests' cells would never ask about that.
+        if matches!(request.task, Task::Make { .. }) && self.applicant.as_ref().is_some_and(|it| it.has_gone_ahead) {
+            fail(&mut self.env.net, request.asker.filter(|_| waited >= PATIENCE.1), UNCONFIRMED_GUEST);
+            return waited < PATIENCE.1;
         }
         let mut is_long = waited >= PATIENCE.0;
         if let Task::Make { terms, screening, long } = &request.task {

@@ -23,10 +23,12 @@ mod outlook;
 mod overview;
 mod questions;
 mod screening;
+mod seen_tables;
 mod signing;
 mod staff;
 mod standing;
 mod succession;
+mod takeover;
 #[cfg(test)]
 pub(crate) mod tests;
 pub(crate) mod trace;
@@ -46,6 +48,8 @@ use self::habit::Habit;
 use self::invites::Requests;
 #[cfg(test)]
 pub(crate) use self::invites::Spared;
+#[cfg(test)]
+pub(crate) use self::seen_tables::SeenTables;
 use crate::admission::{Applicant, BanSync, Gate, Gossip};
 use crate::discovery::{self, DhtUse, HostNames};
 use crate::disk::Waiter;

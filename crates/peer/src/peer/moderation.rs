@@ -1,16 +1,18 @@
 //! A client's requests about bans, and what news of a ban means for the rest of the peer.
 
 use protocol::{Admission, Ban, BanList, Moderation, Reply, Tag};
-use wire::{Contact, Lineage, PeerId};
+use wire::{Contact, KeyText, Lineage, PeerId};
 
 use super::signing::Change;
 use super::staff::StaffChange;
 use crate::cell::Filing;
 use crate::disk::Waiter;
-use crate::lineages::bans::{approval, digits, prefix};
+use crate::lineages::bans::{digits, prefix};
 use crate::message::{BanPage, BanTalk, KeyPrefix, Ruling};
 use crate::{ClientId, Edit, Peer, admission};
 
+/// As many as players are shown of a key.
+const FEWEST_DIGITS: usize = 8;
 const LISTED: usize = 100;
 /// They are one record, of 32 KB.
 const MAX_MUTED: usize = 1000;
@@ -20,6 +22,7 @@ impl Peer {
     pub(super) fn tend_bans(&mut self) {
         self.env.net.date_bans();
         self.ban_sync.tend(&mut self.env.net);
+        self.settle_takeover();
         self.seek_approval();
         self.check_approvals();
         if matches!(self.player.admission(), told @ Admission::Banned { .. } if told != self.admission()) {
@@ -41,6 +44,9 @@ impl Peer {
         let net = &mut self.env.net;
         for (key, record) in net.lineages.bans.take_records() {
             self.env.disk.edit(Edit::Put(key, record));
+        }
+        if net.lineages.disown_stolen_keys() {
+            self.host.stir_all(false);
         }
         let banned = net.lineages.known().filter(|it| net.lineages.bans.ban_of(it).is_some()).map(Lineage::peer);
         for peer in Vec::from_iter(banned) {
@@ -80,7 +86,7 @@ impl Peer {
             _ if !self.is_moderator() => {
                 Err("only the founder and its moderators can ban, lift a ban, approve or renew".into())
             }
-            Moderation::Approve { players } => self.rule(players.into_iter().map(approval), 0),
+            Moderation::Approve { players } => self.approve(&players),
             Moderation::Ban { players, seconds } => self.ban(players, seconds),
             Moderation::Unban { key } => self.unban(&key),
             Moderation::Renew { keys } => self.renew(keys.as_deref()),
@@ -114,7 +120,7 @@ impl Peer {
 
     fn ban(&mut self, mut players: Vec<PeerId>, seconds: Option<u32>) -> Result<(), String> {
         let (world, bans) = (&self.env.net.world, &self.env.net.lineages.bans);
-        let until = seconds.map_or(u32::MAX, |seconds| bans.date.saturating_add(seconds));
+        let until = seconds.map_or(u32::MAX, |seconds| bans.date.saturating_add(seconds).max(Ruling::FIRST_DATE));
         let has_longer = |player: &&PeerId| bans.ruling_on(prefix(**player)).is_some_and(|(it, _)| it.until > until);
         if seconds == Some(0) {
             Err("nobody was banned: a ban lasts at least a second".into())
@@ -134,15 +140,21 @@ impl Peer {
 
     fn unban(&mut self, key: &str) -> Result<(), String> {
         let bans = &self.env.net.lineages.bans;
-        let sought = String::from_iter(
-            key.to_lowercase().chars().filter(|c| c.is_alphanumeric()).take(2 * size_of::<KeyPrefix>()),
-        );
+        let Some(mut sought) = KeyText(key.into()).digits().filter(|it| it.len() >= FEWEST_DIGITS) else {
+            return Err(format!("no ban was lifted: give the key, or at least its first {FEWEST_DIGITS} digits"));
+        };
+        sought.truncate(2 * size_of::<KeyPrefix>());
         let banned = bans.all().filter(|(it, ruling, _)| bans.date < ruling.until && digits(*it).starts_with(&sought));
         match Vec::from_iter(banned.take(2))[..] {
             [] => Err("no banned key begins with that".into()),
-            [(key, ..)] if !sought.is_empty() => self.rule([key], 0),
+            [(key, ..)] => self.rule([key], 0),
             _ => Err("give more of the banned key's digits".into()),
         }
+    }
+
+    fn approve(&mut self, players: &[PeerId]) -> Result<(), String> {
+        let net = &self.env.net;
+        self.sign_rulings(players.iter().map(|it| net.lineages.bans.approve(net.me.id, *it)).collect())
     }
 
     fn rule(&mut self, keys: impl IntoIterator<Item = KeyPrefix>, until: u32) -> Result<(), String> {
@@ -201,6 +213,7 @@ impl Peer {
             latest: banned.iter().rev().take(LISTED).map(describe).collect(),
             muted: bans.muted.iter().copied().collect(),
             screening: net.lineages.screening_of(net.me.id),
+            is_takeover_pending: net.orders.pending().is_some(),
             left_count: left_behind.len() as u32,
             left_behind: left_behind.into_iter().take(LISTED).collect(),
         }

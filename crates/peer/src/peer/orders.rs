@@ -3,8 +3,9 @@
 use protocol::{Amendment, InForce, Reply, Tag};
 use wire::{Bytes, Charter, Data, Order, OrderTerms, PeerId, RulesId, decode, printable};
 
+use super::seen_tables;
 use super::signing::{Change, Draft};
-use crate::disk::Waiter;
+use crate::disk::{Record, Waiter};
 use crate::env::Env;
 use crate::{ClientId, Peer};
 
@@ -15,7 +16,8 @@ const NOT_LATER: &str = "nothing was ordered: that order is not the founder's, o
 pub(super) struct Patch {
     amendment: Amendment,
     pub dry_run: bool,
-    seen_tables: Bytes,
+    /// `None` if they are not known.
+    seen_tables: Option<Bytes>,
     seen_deputies: Vec<PeerId>,
 }
 
@@ -29,7 +31,7 @@ pub(super) fn begin_with_latest_rules(env: &mut Env) {
 
 impl Peer {
     pub(super) fn terms(&self) -> OrderTerms {
-        self.env.net.orders.latest().map_or_else(|| OrderTerms::first(self.env.game.base()), Order::unlocked_terms)
+        self.env.net.orders.latest().map_or_else(|| OrderTerms::first(self.env.game.base()), Order::next_terms)
     }
 
     /// The later of the base and those that were ordered.
@@ -63,36 +65,55 @@ impl Peer {
     }
 
     pub(super) fn tell_tables(&mut self, client: ClientId, tag: Tag) {
-        self.signer.seen_tables = self.terms().tables;
-        let data = Data(self.env.game.write_tables(&self.signer.seen_tables).into());
-        self.env.net.reply(client, Reply::Read { tag, data });
+        let tables = self.terms().tables;
+        let mut text = self.env.game.write_tables(&tables);
+        if !text.is_empty() {
+            text += &self.signer.seen_tables.note_read(tables);
+            self.store_seen_tables();
+        }
+        self.env.net.reply(client, Reply::Read { tag, data: Data(text.into()) });
+    }
+
+    fn store_seen_tables(&mut self) {
+        self.env.disk.put_casually(Record::SeenTables, self.signer.seen_tables.record());
+        self.env.disk.hurry();
     }
 
     pub(super) fn give_order(&mut self, client: ClientId, tag: Tag, amendment: Amendment, dry_run: bool) {
-        let (seen_tables, seen_deputies) = (self.signer.seen_tables.clone(), self.terms().charter.deputies);
+        let OrderTerms { tables, charter: Charter { deputies: seen_deputies, .. }, .. } = self.terms();
+        let seen_tables = amendment.tables.as_ref().and_then(|text| self.signer.seen_tables.behind(text, &tables));
         self.begin_order(client, tag, Change::Patch(Patch { amendment, dry_run, seen_tables, seen_deputies }));
     }
 
     pub(super) fn confirm_patch(&mut self, tag: Tag, patch: &Patch, changes: Vec<String>) -> Reply {
-        let OrderTerms { number, tables, .. } = self.terms();
-        if patch.amendment.tables.is_some() && !patch.dry_run {
-            self.signer.seen_tables = tables;
+        // The tables in force may have somebody else's next patch by now.
+        if let (Some(text), Some(seen), false) = (&patch.amendment.tables, &patch.seen_tables, patch.dry_run)
+            && let Ok(written) = self.env.game.read_tables(seen, &seen_tables::split(text).1)
+        {
+            self.signer.seen_tables.note_written(seen, written.encoded);
+            self.store_seen_tables();
         }
-        Reply::Ordered { tag, order: number, changes }
+        Reply::Ordered { tag, order: self.terms().number, changes }
     }
 
-    /// Takes an order that was signed elsewhere. A patch is put in sequence like any other. A release or a takeover cannot wait for that.
+    /// Puts an order that was signed elsewhere in sequence. A release cannot wait for that. Nor can a takeover, though its terms do.
     pub(super) fn publish_order(&mut self, client: ClientId, tag: Tag, order: &[u8]) {
-        let takeovers = self.env.net.orders.latest().map_or(0, Order::takeovers);
+        let orders = &self.env.net.orders;
+        let takeovers = orders.latest().map_or(0, |it| it.as_signed().takeovers());
         let message = match decode::<Order>(order) {
-            Ok(order) if !order.supersedes(self.env.net.orders.rank(), &self.env.net.world) => NOT_LATER.into(),
-            Ok(order) if order.rules().version <= self.rules_in_force().version && order.takeovers() == takeovers => {
-                return self.begin_order(client, tag, Change::Published(Box::new(order)));
+            Ok(order) if order.has_pending_takeover() || !order.supersedes(orders.rank(), &self.env.net.world) => {
+                NOT_LATER.into()
             }
-            Ok(order) => {
+            Ok(order) if order.rules().version > self.rules_in_force().version && order.takeovers() == takeovers => {
                 self.env.take_order(order);
                 let reply = Reply::Ordered { tag, order: self.terms().number, changes: Vec::new() };
                 return self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+            }
+            Ok(order) => {
+                if let Some(taken_over) = orders.latest().map(|last| last.with_takeover_of(&order)) {
+                    self.env.take_order(taken_over);
+                }
+                return self.begin_order(client, tag, Change::Published(Box::new(order)));
             }
             Err(why) => why.to_string(),
         };
@@ -115,6 +136,9 @@ impl Peer {
         game.opens(terms.charter.rules).map_err(|_| protocol::Refusal::TooOld.to_string())?;
         if net.orders.latest().is_some_and(|it| it.is_lock() && it.staff().founder != net.me.id) {
             return Err("the founder has begun to order a release. Try again after that, or her next order".into());
+        }
+        if net.orders.pending().is_some_and(|it| it.staff().founder != net.me.id) {
+            return Err("the world has a new founder, whose peer must be online once before anybody can patch".into());
         }
         let charter = &mut terms.charter;
         let mut rules = self.rules_in_force();
@@ -145,11 +169,12 @@ impl Peer {
             );
             charter.deputies = deputies;
         }
-        if let Some(text) = tables {
+        if let Some((_, text)) = tables.as_deref().map(seen_tables::split) {
             let tables = game.read_tables(&terms.tables, &text)?;
             game.check_tables(rules.version, &terms.tables, &tables.encoded)?;
             // A change that it would not make to the tables that its writer saw overwrites somebody else's.
-            let meant = game.read_tables(&patch.seen_tables, &text).map(|it| it.changes).unwrap_or_default();
+            let meant = patch.seen_tables.as_ref().and_then(|seen| game.read_tables(seen, &text).ok());
+            let meant = meant.map(|it| it.changes).unwrap_or_default();
             if let Some(change) = tables.changes.iter().find(|it| !meant.contains(it)) {
                 return Err(format!(
                     "that would undo a patch that you have not seen ({change}). Begin again from `driftmoor tables`"

@@ -6,7 +6,7 @@
 //!
 //! Two cases cannot wait for the root's commit:
 //!
-//! - A takeover must work in a frozen world.
+//! - A takeover must work in a frozen world. It changes no terms, and is settled through the root later (`takeover.rs`).
 //! - The root may be unable to run a release until its voters have heard of it, and have been replaced. So the root first
 //!   commits a lock, which keeps the deputies from signing, and the release follows that.
 
@@ -14,17 +14,17 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use protocol::{Refusal, Reply, STILL_FETCHING, Tag};
-use wire::{Bytes, Contact, Order, Rank, Time};
+use wire::{Bytes, Contact, Order, Rank, RulesId, Time};
 
 use super::filing::Handover;
 use super::orders::Patch;
+use super::seen_tables::SeenTables;
 use super::staff::StaffChange;
 use crate::admission::{Asker, Completeness};
 use crate::cell::Filing;
 use crate::cell::tree::ROOT;
 use crate::disk::Waiter;
 use crate::message::{BanPage, CellRequest, KeyPrefix, Ruling};
-use crate::net::Net;
 use crate::{ClientId, Peer};
 
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -34,6 +34,8 @@ const DEADLINE: Duration = Duration::from_secs(11);
 const WITHOUT_ROOT: Duration = Duration::from_secs(5);
 /// And one from a thief without the rulings that it lacks, since a thief can sign more for ever.
 const WITHOUT_RULINGS: Duration = Duration::from_secs(8);
+/// A pending takeover's heir tries this often to settle it. The root may be frozen for days.
+const SETTLE_EVERY: Duration = Duration::from_secs(20);
 const LOOK_AT_DISK: Duration = Duration::from_millis(20);
 const MAX_WAITING: usize = 64;
 
@@ -49,6 +51,10 @@ pub(super) enum Change {
     Staff(StaffChange),
     /// It was signed elsewhere.
     Published(Box<Order>),
+    /// Of this peer's pending takeover.
+    Settlement {
+        is_stolen: bool,
+    },
 }
 
 /// An order that nobody has taken yet.
@@ -63,12 +69,15 @@ pub(super) struct Draft {
 pub(super) struct Signer {
     /// Only the first is under way.
     requests: VecDeque<Request>,
-    /// The tables as this peer's clients last read or wrote them, or else as they were at the start.
-    pub seen_tables: Bytes,
+    pub seen_tables: SeenTables,
+    /// The serial of a question to the root that belongs to no request.
+    pub catching_up: Option<Tag>,
+    settle_at: Time,
 }
 
 struct Request {
-    client: (ClientId, Tag),
+    /// `None` if this peer has begun it by itself.
+    client: Option<(ClientId, Tag)>,
     change: Change,
     began: Time,
     /// When the root was last known to have this peer's latest order.
@@ -81,6 +90,8 @@ struct Request {
 
 enum Step {
     Reading,
+    /// It waits for the disk, and then spreads without the root.
+    TakingOver(Box<Signed>),
     Offered(Box<Signed>),
 }
 
@@ -99,15 +110,17 @@ struct Signed {
 struct Root {
     coordinator: Contact,
     rank: Rank,
+    /// Those of its order, if that is not the one that it was asked about.
+    rules: Option<RulesId>,
 }
 
 /// The changes that were made, or `None` if the request goes on.
 type Progress = Result<Option<Vec<String>>, String>;
 
 impl Signer {
-    pub fn new(net: &Net) -> Self {
-        let seen_tables = net.orders.latest().map(|it| it.terms.tables.clone()).unwrap_or_default();
-        Self { requests: VecDeque::new(), seen_tables }
+    pub fn new(seen_tables: Option<&Bytes>) -> Self {
+        let seen_tables = SeenTables::load(seen_tables);
+        Self { requests: VecDeque::new(), seen_tables, catching_up: None, settle_at: Time(0) }
     }
 
     pub fn wake(&self) -> Time {
@@ -120,13 +133,20 @@ impl Signer {
 }
 
 impl Request {
-    fn new(client: (ClientId, Tag), change: Change, began: Time) -> Self {
+    fn new(client: Option<(ClientId, Tag)>, change: Change, began: Time) -> Self {
         let step = Step::Reading;
         Self { client, change, began, heard_root: began, step, serial: None, ask_at: began }
     }
 
     fn is_takeover(&self) -> bool {
         matches!(self.change, Change::Staff(StaffChange::TakeOver { .. }))
+    }
+
+    /// It goes on as the settlement of the takeover that it has made.
+    fn settle(&mut self, now: Time) {
+        let is_stolen = matches!(self.change, Change::Staff(StaffChange::TakeOver { is_stolen: true, .. }));
+        self.change = Change::Settlement { is_stolen };
+        self.enter(now, Step::Reading);
     }
 
     fn enter(&mut self, now: Time, step: Step) {
@@ -142,7 +162,18 @@ impl Peer {
             let message = format!("nothing was ordered: {why}");
             return self.env.net.reply(client, Reply::Error { tag: Some(tag), message });
         }
-        self.signer.requests.push_back(Request::new((client, tag), change, self.env.net.now));
+        // Any order of the heir settles its takeover.
+        self.signer.requests.retain(|it| it.client.is_some());
+        self.signer.requests.push_back(Request::new(Some((client, tag)), change, self.env.net.now));
+    }
+
+    /// A round of chores.
+    pub(super) fn settle_takeover(&mut self) {
+        let now = self.env.net.now;
+        if now >= self.signer.settle_at && self.signer.requests.is_empty() && self.has_takeover_to_settle() {
+            self.signer.settle_at = now + SETTLE_EVERY;
+            self.signer.requests.push_back(Request::new(None, Change::Settlement { is_stolen: false }, now));
+        }
     }
 
     pub(super) fn tend_signing(&mut self) {
@@ -150,6 +181,16 @@ impl Peer {
             let waited = peer.env.net.now - request.began;
             if waited >= DEADLINE {
                 return peer.give_up(request);
+            }
+            if let Step::TakingOver(signed) | Step::Offered(signed) = &request.step
+                && signed.ends_an_office
+                && peer.env.disk.durable_before(peer.env.net.now) <= signed.at
+            {
+                request.ask_at = peer.env.net.now + LOOK_AT_DISK;
+                return Ok(None);
+            }
+            if let Step::TakingOver(_) = request.step {
+                return peer.spread_takeover(request);
             }
             peer.ask_root(request);
             let is_overdue = peer.env.net.now - request.heard_root >= WITHOUT_ROOT || waited + ASK_AGAIN >= DEADLINE;
@@ -159,9 +200,12 @@ impl Peer {
     }
 
     pub(super) fn on_roots_order(&mut self, coordinator: Contact, serial: Tag, (rank, order): (Rank, Option<Order>)) {
-        if self.signer.awaits(serial) {
+        let (is_awaited, rules) = (self.signer.awaits(serial), order.as_ref().map(Order::rules));
+        if is_awaited || self.signer.catching_up.take_if(|it| *it == serial).is_some() {
             order.map(|order| self.env.take_order(order));
-            self.advance(|peer, request| peer.on_root(request, Root { coordinator, rank }));
+        }
+        if is_awaited {
+            self.advance(|peer, request| peer.on_root(request, Root { coordinator, rank, rules }));
         }
     }
 
@@ -170,10 +214,11 @@ impl Peer {
         let Some(mut request) = self.signer.requests.pop_front() else { return };
         match (work(self, &mut request), request.client) {
             (Ok(None), _) => return self.signer.requests.push_front(request),
-            (Ok(Some(changes)), (client, tag)) => {
+            (_, None) => {}
+            (Ok(Some(changes)), Some((client, tag))) => {
                 let reply = match &request.change {
                     Change::Patch(patch) => self.confirm_patch(tag, patch, changes),
-                    Change::Staff(_) => Reply::Bans { tag, list: self.ban_list() },
+                    Change::Staff(_) | Change::Settlement { .. } => Reply::Bans { tag, list: self.ban_list() },
                     Change::Published(order) => Reply::Ordered { tag, order: order.terms.number, changes },
                 };
                 self.on_rulings_changed();
@@ -184,7 +229,7 @@ impl Peer {
                     self.filer.confirm_order(self.env.net.now, client, reply, deadline);
                 }
             }
-            (Err(message), (client, tag)) => self.env.net.reply(client, Reply::Error { tag: Some(tag), message }),
+            (Err(message), Some((client, tag))) => self.env.net.reply(client, Reply::Error { tag: Some(tag), message }),
         }
         self.ban_sync.end_poll(Asker::Signer);
     }
@@ -192,12 +237,8 @@ impl Peer {
     fn ask_root(&mut self, request: &mut Request) {
         let (now, env) = (self.env.net.now, &mut self.env);
         let (last, next) = match &request.step {
-            Step::Offered(it) if it.ends_an_office && env.disk.durable_before(now) <= it.at => {
-                request.ask_at = now + LOOK_AT_DISK;
-                return;
-            }
             Step::Offered(it) => (it.last, Some(Box::new(it.order.clone()))),
-            Step::Reading => (env.net.orders.rank(), None),
+            Step::Reading | Step::TakingOver(_) => (env.net.orders.rank(), None),
         };
         let is_repeat = request.serial.is_some();
         let serial = *request.serial.get_or_insert_with(|| env.net.rng.u32(..));
@@ -220,7 +261,7 @@ impl Peer {
             net.on_rank(&root.coordinator, root.rank);
         }
         match std::mem::replace(&mut request.step, Step::Reading) {
-            Step::Reading => {}
+            Step::Reading | Step::TakingOver(_) => {}
             Step::Offered(it) if root.rank == it.order.rank() && !it.order.is_lock() => {
                 self.spread_pages(it.pages);
                 return Ok(Some(it.changes));
@@ -232,16 +273,25 @@ impl Peer {
             // Another was taken in its place, so it can never be.
             Step::Offered(it) if net.orders.latest().is_some_and(|latest| !latest.may_follow(&it.order)) => {}
             Step::Offered(it) if it.order.is_lock() => {}
+            Step::Offered(_) if matches!(request.change, Change::Settlement { .. }) => {}
             // A later order has followed either this one or its rival.
-            _ if request.is_takeover() && self.founder() == Some(self.env.net.me.id) => return Ok(Some(Vec::new())),
-            Step::Offered(_) if request.is_takeover() => {}
             Step::Offered(_) => return Err(UNKNOWN.into()),
         }
-        if root.rank != self.env.net.orders.rank() {
-            return Ok(None);
+        if root.rank != self.env.net.orders.rank() && !request.is_takeover() {
+            return self.on_root_behind(request, root);
         }
         request.heard_root = self.env.net.now;
         self.sign_next(request, Some(root))
+    }
+
+    /// The root has yet to take up this peer's latest order, and never will if a thief has made its rules up.
+    fn on_root_behind(&mut self, request: &Request, root: Root) -> Progress {
+        if let Change::Settlement { is_stolen: true } = request.change
+            && let Some(order) = self.settlement_without_thiefs_rules(root.rules.unwrap_or(self.env.game.base()))?
+        {
+            self.env.take_order(order);
+        }
+        Ok(None)
     }
 
     /// Signs on top of this peer's latest order, which is also the root's if there is one.
@@ -250,7 +300,12 @@ impl Peer {
             Change::Patch(patch) => self.draft_patch(patch).map_err(|why| format!("nothing was ordered: {why}"))?,
             Change::Staff(change) => self.draft_staff_change(change)?,
             Change::Published(order) => self.draft_published(order)?,
+            Change::Settlement { .. } => self.draft_settlement()?,
         };
+        if draft.is_none() && request.is_takeover() {
+            request.settle(self.env.net.now);
+            return Ok(None);
+        }
         let Some(Draft { order, changes, rulings }) = draft else { return Ok(Some(Vec::new())) };
         if matches!(&request.change, Change::Patch(patch) if patch.dry_run) {
             return Ok(Some(changes));
@@ -258,18 +313,30 @@ impl Peer {
         if !self.has_rulings_for(request, root)? {
             return Ok(None);
         }
-        let is_release = !request.is_takeover() && order.rules().version > self.rules_in_force().version;
-        let lock = if is_release { self.draft_lock()? } else { None };
+        let is_release = order.rules().version > self.rules_in_force().version;
+        let lock = if is_release && matches!(request.change, Change::Patch(_)) { self.draft_lock()? } else { None };
         let (now, last) = (self.env.net.now, self.env.net.orders.rank());
-        let root = root.filter(|_| !is_release || lock.is_some());
         let pages = self.rule_as_founder(order.staff().first_key, rulings)?;
         let ends_an_office = self.note_end_of_office(&request.change, &order) || !pages.is_empty();
         let signed = Box::new(Signed { order: lock.unwrap_or(order), last, changes, pages, ends_an_office, at: now });
-        if root.is_none() {
+        if is_release && !signed.order.is_lock() {
             return self.publish(*signed);
         }
-        request.enter(now, Step::Offered(signed));
+        let step = if signed.order.has_pending_takeover() { Step::TakingOver } else { Step::Offered };
+        request.enter(now, step(signed));
         Ok(None)
+    }
+
+    /// The client waits for the settlement only if the root has lately answered.
+    fn spread_takeover(&mut self, request: &mut Request) -> Progress {
+        if let Step::TakingOver(signed) = std::mem::replace(&mut request.step, Step::Reading) {
+            self.env.take_order(signed.order);
+            self.spread_pages(signed.pages);
+        }
+        let now = self.env.net.now;
+        request.settle(now);
+        self.draft_settlement()?;
+        Ok((now - request.heard_root >= WITHOUT_ROOT || now - request.began >= DEADLINE).then(Vec::new))
     }
 
     /// Returns whether the order ends one.
@@ -295,7 +362,8 @@ impl Peer {
     fn has_rulings_for(&self, request: &Request, root: Option<Root>) -> Result<bool, String> {
         let net = &self.env.net;
         match (&request.change, self.ban_sync.completeness(net, Asker::Signer)) {
-            (Change::Patch(_) | Change::Published(_), _) | (_, Completeness::Whole) => Ok(true),
+            (Change::Patch(_) | Change::Published(_) | Change::Settlement { .. }, _) => Ok(true),
+            (_, Completeness::Whole) => Ok(true),
             (Change::Staff(change), _) if !change.adopts_rulings() => Ok(true),
             (_, Completeness::Alone) if root.is_some_and(|it| it.coordinator.id == net.me.id) => Ok(true),
             (Change::Staff(StaffChange::TakeOver { is_stolen: true, .. }), _) => {
@@ -314,9 +382,13 @@ impl Peer {
 
     fn give_up(&mut self, request: &mut Request) -> Progress {
         let is_fetching = self.ban_sync.completeness(&self.env.net, Asker::Signer) == Completeness::Lacking;
-        match std::mem::replace(&mut request.step, Step::Reading) {
+        match request.step {
+            Step::TakingOver(_) => self.spread_takeover(request),
+            // The takeover holds all the same.
+            _ if matches!(request.change, Change::Settlement { .. }) => {
+                self.draft_settlement().map(|_| Some(Vec::new()))
+            }
             Step::Reading => Err(if is_fetching { STILL_FETCHING } else { NO_ROOT }.into()),
-            Step::Offered(signed) if request.is_takeover() => self.publish(*signed),
             Step::Offered(_) => Err(UNKNOWN.into()),
         }
     }

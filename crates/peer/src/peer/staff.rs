@@ -1,10 +1,12 @@
 //! Changing who runs the world: the moderators, the recovery key, and the founder's own key. Each change is an order.
 
+use std::collections::BTreeSet;
+
 use protocol::{Reply, Tag};
-use wire::{Charter, KeyText, Order, OrderTerms, PeerId};
+use wire::{KeyText, Order, OrderTerms, PeerId};
 
 use super::signing::Draft;
-use crate::lineages::bans::{MAX_MODERATORS, bans_nobody, prefix};
+use crate::lineages::bans::{MAX_MODERATORS, prefix};
 use crate::message::{KeyPrefix, Ruling};
 use crate::succession::can_take_over;
 use crate::{ClientId, Peer};
@@ -116,7 +118,7 @@ impl Peer {
         {
             let has_replaced_first_key = last.takeovers() == 1 && staff.first_key != me;
             if !is_stolen || !has_replaced_first_key || staff.is_first_key_stolen {
-                return Err(FOUNDER_ALREADY.into());
+                return if last.has_pending_takeover() { Ok(None) } else { Err(FOUNDER_ALREADY.into()) };
             }
         }
         self.use_recovery_key(key, is_stolen)
@@ -135,7 +137,7 @@ impl Peer {
         if !can_take_over(old, net.orders.latest()) {
             return Err("nothing was renewed: this world has had a takeover, or has another recovery key".into());
         }
-        terms.charter.recovery.clone_from(&old.terms.charter.recovery);
+        terms.charter.recovery = old.next_terms().charter.recovery;
         let order =
             Order::sign(&net.identity, &net.world, Some(old), terms).ok_or("that takeover does not count here")?;
         let (bans, first_key) = (&net.lineages.bans, prefix(staff.first_key));
@@ -151,7 +153,7 @@ impl Peer {
         // She may have gone before her copies of their rulings had spread.
         let outgoing = bans.outgoing().into_iter().filter(|_| !is_stolen && bans.lacks_copies());
         let signers = Vec::from_iter(outgoing.chain([founder]));
-        let mut rulings = bans.adopt(&signers, self.env.net.me.id, |ruling| !is_stolen || bans_nobody(ruling));
+        let mut rulings = bans.adopt(&signers, self.env.net.me.id, |ruling| !is_stolen || ruling.bans_nobody());
         rulings.extend(is_stolen.then(|| bans.undo_bans(founder)));
         rulings
     }
@@ -164,23 +166,22 @@ impl Peer {
         if named != recovery.id() {
             return Err(format!("that is key {:.8}, and this world's recovery key is {named:.8}", recovery.id()));
         }
-        let mut terms = last.taken_over(&net.world, &recovery, me, is_stolen);
-        // A thief may have ordered rules that no program has.
-        if is_stolen && self.env.game.opens(terms.charter.rules).is_err() {
-            terms.charter = Charter { rules: self.env.game.id(), download: String::new(), ..terms.charter };
-        }
-        let (order, mut rulings) = (self.sign_order(terms)?, Vec::new());
+        let (order, mut rulings) = (last.taken_over(&net.world, &recovery, me, is_stolen), Vec::new());
         if staff.founder != me {
             rulings = self.rulings_in_place_of(staff.founder, is_stolen);
         }
-        // A plain takeover has adopted that ban, or its lift.
-        if is_stolen && order.staff().is_first_key_stolen && staff.first_key != me {
-            rulings.push(bans.next_ruling(prefix(staff.first_key), u32::MAX));
+        // A plain takeover has adopted those bans, or their lifts.
+        if is_stolen {
+            let mut stolen = BTreeSet::from_iter(bans.stolen_keys().filter(|_| staff.founder != me));
+            stolen.insert(prefix(staff.founder));
+            stolen.extend(order.staff().is_first_key_stolen.then_some(prefix(staff.first_key)));
+            stolen.remove(&prefix(me));
+            rulings.extend(stolen.into_iter().map(|key| bans.next_ruling(key, u32::MAX)));
         }
         Ok(Some(Draft { order, changes: Vec::new(), rulings }))
     }
 
-    fn decree(&self, terms: OrderTerms, rulings: Vec<(KeyPrefix, Ruling)>) -> Drafted {
+    pub(super) fn decree(&self, terms: OrderTerms, rulings: Vec<(KeyPrefix, Ruling)>) -> Drafted {
         Ok(Some(Draft { order: self.sign_order(terms)?, changes: Vec::new(), rulings }))
     }
 }

@@ -37,6 +37,7 @@ impl Sharing {
                 | Record::Permits
                 | Record::LeftBehind
                 | Record::Handovers
+                | Record::SeenTables
                 | Record::Habit
                 | Record::Dormant
                 | Record::Hidden,

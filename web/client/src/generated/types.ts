@@ -99,7 +99,11 @@ left_count: number,
 /**
  * Up to a hundred of them.
  */
-left_behind: Array<LeftRuling>, };
+left_behind: Array<LeftRuling>,
+/**
+ * The founder has taken over, and cell 0 has yet to confirm that. Its peer does the rest while it is online.
+ */
+is_takeover_pending: boolean, };
 
 /**
  * What an island is like, such as `"meadow"`.

@@ -364,8 +364,8 @@ fn a_member_whose_ban_has_ended_does_not_apply_again() {
 fn a_stolen_first_key_stays_banned_through_every_takeover() {
     let mut sim = moderated_world();
     [BO, CY].into_iter().for_each(|heir| take_over(&mut sim, heir, true));
-    assert_all_count(&mut sim, 1);
-    assert!(is_banned(&sim, FOUNDER));
+    assert_all_count(&mut sim, 2);
+    assert!(is_banned(&sim, FOUNDER) && is_banned(&sim, BO));
 }
 
 #[test]
@@ -398,7 +398,33 @@ fn a_takeover_from_a_second_keys_thief_that_is_given_again_accuses_no_other_key(
     take_over(&mut sim, BO, false);
     take_over(&mut sim, CY, true);
     moderate(&mut sim, CY, Moderation::TakeOver { key: recovery_key(), stolen: true }).unwrap_err();
-    assert_all_count(&mut sim, 0);
+    assert_all_count(&mut sim, 1);
+    assert!(is_banned(&sim, BO) && !is_banned(&sim, FOUNDER));
+}
+
+#[test]
+fn a_stolen_second_key_is_banned_alone_and_its_expulsions_are_undone_for_good() {
+    let mut sim = moderated_world();
+    take_over(&mut sim, BO, false);
+    let victim = guest_of(&mut sim, BO);
+    assert!(expels_its_guest(&mut sim, BO) && sim.admission(victim) != Admission::Admitted);
+    let friend = guest_of(&mut sim, BO);
+    for heir in [CY, MAX] {
+        take_over(&mut sim, heir, true);
+        sim.crash(MO, DiskFate::Kept);
+        sim.restart(MO);
+        [victim, friend].into_iter().for_each(|guest| sim.gets_through(60, guest));
+        assert!(is_banned(&sim, BO) && !sim.peer(MO).unwrap().knows_of_expulsion(&sim.lineage(victim).unwrap()));
+    }
+}
+
+#[test]
+fn a_ban_is_lifted_by_no_fewer_than_eight_digits() {
+    let (mut sim, players) = (Sim::story("peers.online = 2"), vec![PeerId([0xed; 32])]);
+    moderate(&mut sim, FOUNDER, Moderation::Ban { players, seconds: None }).unwrap();
+    let lifts =
+        ["Ed", "ededede", "edededed"].map(|it| moderate(&mut sim, FOUNDER, Moderation::Unban { key: it.into() }));
+    assert_eq!(lifts.map(|it| it.is_ok()), [false, false, true]);
 }
 
 #[test]

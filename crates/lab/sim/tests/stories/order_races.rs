@@ -17,7 +17,7 @@ const ROOT: CellId = CellId(0);
 pub const DEPUTY: PeerNo = PeerNo(4);
 pub const TAG: api::Tag = 1 << 30;
 
-fn studio() -> Sim {
+pub fn studio() -> Sim {
     let mut sim = Sim::story("peers.online = 5");
     let deputies = Some(vec![sim.id(DEPUTY)]);
     assert!(orders(&mut sim, FOUNDER, Amendment { deputies, ..Amendment::default() }));
@@ -37,7 +37,7 @@ pub fn adding(design: &str, about: &str) -> Amendment {
     Amendment { tables: Some(text), ..Amendment::default() }
 }
 
-fn release() -> Amendment {
+pub fn release() -> Amendment {
     Amendment { release: Some(true), ..Amendment::default() }
 }
 
@@ -62,7 +62,7 @@ fn assert_answer_is_true(sim: &mut Sim, signer: PeerNo, design: &str) {
     }
 }
 
-fn name_recovery_key(sim: &mut Sim) -> KeyText {
+pub fn name_recovery_key(sim: &mut Sim) -> KeyText {
     let key = KeyText::of(&Identity::from_secret([1; 32]));
     moderate(sim, FOUNDER, Moderation::NameRecoveryKey { key: key.clone() }).unwrap();
     key
@@ -128,6 +128,33 @@ fn tables_that_would_undo_a_patch_are_refused_until_their_signer_has_seen_it() {
     assert_eq!(ticks_of_a_plank(&mut sim, FOUNDER), 16);
     tables(&mut sim, FOUNDER);
     assert!(orders(&mut sim, FOUNDER, adding("hamper", "Roomy.")));
+}
+
+fn file(text: &str, from: &str, to: &str) -> Amendment {
+    assert!(text.contains(from));
+    Amendment { tables: Some(text.replacen(from, to, 1)), ..Amendment::default() }
+}
+
+#[test]
+fn so_they_are_after_a_restart_after_a_look_at_the_later_ones_and_on_another_machine() {
+    let mut sim = studio();
+    let [hers, his] = [FOUNDER, DEPUTY].map(|peer| tables(&mut sim, peer));
+    assert!(orders(&mut sim, DEPUTY, file(&his, "\"Rope\"", "\"Cord\"")));
+    sim.run_for(secs(15));
+    sim.crash(FOUNDER, DiskFate::Kept);
+    sim.restart(FOUNDER);
+    sim.gets_through(30, FOUNDER);
+    let unnamed = hers.rsplit_once("# Keep").unwrap().0;
+    assert!(!orders(&mut sim, FOUNDER, file(unnamed, "\"Plank\"", "\"Board\"")));
+    let later = tables(&mut sim, FOUNDER);
+    assert!(!orders(&mut sim, FOUNDER, file(&hers, "\"Plank\"", "\"Board\"")));
+
+    // One file can be edited again and again, and can undo what it has done itself.
+    for name in ["\"Board\"", "\"Beam\"", "\"Plank\"", "\"Slat\""] {
+        assert!(orders(&mut sim, FOUNDER, file(&later, "\"Plank\"", name)));
+        assert!(tables(&mut sim, FOUNDER).contains(name));
+    }
+    assert!(!orders(&mut sim, DEPUTY, file(&later, "\"Cord\"", "\"Twine\"")));
 }
 
 #[test]

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use api::Audit;
-use driftmoor::cli::players::{Digits, shown};
+use driftmoor::cli::complain;
+use driftmoor::cli::players::{Digits, cells_that_list, shown};
 use driftmoor::cli::text::Sheet;
 use rules::{Action, Breach, Erasure, plain_name, read_page};
 use wire::{CellId, Data, Hash, PlayerId, Tick};
@@ -90,7 +91,8 @@ pub async fn erase(dir: &Path, named: Option<u32>, what: What) -> Result<String>
         What::Name { player } => Erasure::Name { player: key(player).await? },
     };
     if let (Erasure::Name { player }, None) = (what, named) {
-        return erase_name(&client, player).await;
+        let done = erase_name(&client, player).await?;
+        return erase_first_name(&client, dir, player).await.map(|()| done);
     }
     let old = sealed.map(|_| contents).unwrap_or_default();
     match client.intervene(cell, Action::Erase { what, old }).await? {
@@ -103,8 +105,7 @@ pub async fn erase(dir: &Path, named: Option<u32>, what: What) -> Result<String>
 async fn erase_name(client: &Client, player: PlayerId) -> Result<String> {
     for _ in 0..MAX_PURSUITS {
         let cell = client.locate(player).await?;
-        let breach =
-            client.intervene(cell, Action::Erase { what: Erasure::Name { player }, old: Data::default() }).await?;
+        let breach = client.intervene(cell, erasure_of_name(player)).await?;
         if let Some(why) = breach.filter(|it| *it != Breach::Gone) {
             bail!("nothing was erased: {why}");
         }
@@ -115,6 +116,23 @@ async fn erase_name(client: &Client, player: PlayerId) -> Result<String> {
         }
     }
     bail!("that player may still have the name, since the avatar keeps moving on. Try again, or ban the key first")
+}
+
+/// The one under which the player joined, which invites and the inbox keep.
+async fn erase_first_name(client: &Client, dir: &Path, player: PlayerId) -> Result<()> {
+    const LEFT: &str = "the avatar has lost its name, but `invites` or `inbox` may still show it. Try again later";
+    let (cells, is_complete) = cells_that_list(dir, &rules::Driftmoor, player).await.context(LEFT)?;
+    for cell in cells {
+        client.intervene(cell, erasure_of_name(player)).await.context(LEFT)?;
+    }
+    if !is_complete {
+        complain("note: not all invites could be looked at, so `invites` may still show that name");
+    }
+    Ok(())
+}
+
+fn erasure_of_name(player: PlayerId) -> Action {
+    Action::Erase { what: Erasure::Name { player }, old: Data::default() }
 }
 
 async fn audit(client: &Client, cell: Option<u32>) -> Result<Audit> {

@@ -127,7 +127,7 @@ impl Survey {
         let newest = self.states().chain(self.beyond.states.values());
         let reached = BTreeMap::from_iter(newest.map(|it| (it.id(), (self.eras[&it.id()], it.version))));
         let (shows_a_loss, mut doubled_avatars) = (self.shows_a_loss(), BTreeSet::new());
-        let (order, mut unsure_cells) = (self.order().cloned(), BTreeSet::new());
+        let (order, mut unsure_cells) = (self.order(), BTreeSet::new());
         let used_up = if shows_a_loss { self.used_up(&outdated) } else { BTreeSet::new() };
         let Self { rules, cells: newest, mut older, mut stored, beyond, forked, .. } = self;
         let Beyond { states: later, time: set_back_by, behind: behind_cells, .. } = beyond;

@@ -70,8 +70,7 @@ impl<'a, P: Pieces> Restoration<'a, P> {
 
     /// The order that holds, of the cells' and the one that the founder `knows`.
     pub fn order(&self, knows: Option<Order>) -> Option<Order> {
-        let rank = knows.as_ref().map(Order::rank).unwrap_or_default();
-        self.collection.roll.order.clone().filter(|it| it.supersedes(rank, &self.old)).or(knows)
+        self.collection.roll.order.as_ref().and_then(|it| it.after(knows.as_ref(), &self.old)).or(knows)
     }
 
     /// `world` is a [successor](World::succeeded_by) of the old one.

@@ -16,19 +16,6 @@ use crate::message::Answer;
 const CROWDED_GAP: Duration = Duration::from_secs(2);
 
 impl Replica {
-    /// Tells a traveller its login. A member without a majority says nothing, since it would not hear of a landing.
-    pub fn show_transit(&mut self, env: &mut Env, player: Contact) {
-        if self.group.role() == Role::Unconfirmed || env.net.hint_of(&self.group).is_stranded() {
-            return;
-        }
-        let cell = self.cell;
-        let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
-        if let Some((to, it)) = state.border.outbound.values().rfind(|(_, it)| it.player == player.id) {
-            let bound = Whereabouts { cell: *to, crossings: it.session.crossings };
-            env.net.answer(&player, cell, Answer::InTransit(bound, it.session.login));
-        }
-    }
-
     /// Shows a player the last committed state, whether or not the group has a majority.
     /// With a tag, the player asks as a stranger.
     pub fn stale_read(&mut self, env: &mut Env, player: Contact, afar: Option<protocol::Tag>) {

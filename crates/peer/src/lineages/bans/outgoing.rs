@@ -9,8 +9,9 @@
 
 use wire::{Bytes, PeerId, Staff, World, encode};
 
-use super::{Bans, OUTGOING, bans_nobody, id_of, is_genuine, place, prefix, record_key};
+use super::{Bans, OUTGOING, id_of, is_genuine, place, prefix, record_key};
 use crate::Key;
+use crate::cell::RulingKind;
 use crate::message::{BanPage, KeyPrefix, Ruling};
 
 /// The name of a ruling that bans nobody, and has the count in place of a date.
@@ -60,13 +61,16 @@ impl Bans {
     }
 
     fn tally(&self) -> Option<(u32, &BanPage)> {
-        let &(tally, _, id) = self.rulings.get(&(TALLY, prefix(self.staff.as_ref()?.founder)))?;
+        let &(tally, _, id) =
+            self.rulings.get(&((TALLY, RulingKind::Unmarked), prefix(self.staff.as_ref()?.founder)))?;
         Some((tally.date, &self.pages[&place(id)].0))
     }
 
     /// What `founder` is to sign with an order, if that is these rulings.
     pub fn with_tally(&self, founder: PeerId, rulings: Vec<(KeyPrefix, Ruling)>) -> Vec<(KeyPrefix, Ruling)> {
-        let names = wire::Set::from_iter(rulings.iter().map(|(name, _)| *name).chain([TALLY]));
+        let names = std::collections::BTreeSet::from_iter(
+            rulings.iter().map(|(name, it)| (*name, it.kind())).chain([(TALLY, RulingKind::Unmarked)]),
+        );
         let added = names.iter().filter(|name| !self.rulings.contains_key(&(**name, prefix(founder)))).count();
         [rulings, vec![(TALLY, Ruling { date: (self.count_of(founder) + added) as u32, until: 0 })]].concat()
     }
@@ -86,16 +90,22 @@ impl Bans {
         let Some(first_key) = self.authority_of(world, founder) else { return Vec::new() };
         self.restore_outgoing(pages.iter().filter(|page| is_genuine(world, first_key, page)).cloned().collect());
         let signers = Vec::from_iter(pages.first().map(|page| page.by));
-        let mut rulings = self.adopt(&signers, founder, |ruling| !is_stolen || bans_nobody(ruling));
+        let mut rulings = self.adopt(&signers, founder, |ruling| !is_stolen || ruling.bans_nobody());
         // A thief could date a lift of its own ban as it liked.
-        rulings.retain(|&(name, _)| !is_stolen || self.signed_by(founder, name).is_none());
+        rulings.retain(|&(name, it)| !is_stolen || !self.has_ruled_like(founder, name, it));
         self.drop_pages_of(signers);
         rulings
     }
 
+    /// Whether `signer` has a ruling that this one could overrule. An unmarked one may be a lift.
+    fn has_ruled_like(&self, signer: PeerId, name: KeyPrefix, ruling: Ruling) -> bool {
+        let has = |kind| self.signed_by(signer, (name, kind)).is_some();
+        has(ruling.kind()) || ruling.kind() == RulingKind::Unmarked && has(RulingKind::Ban)
+    }
+
     /// The `founder`'s pages that rule on any name of these.
     pub fn copies_of(&self, pages: &[BanPage], founder: PeerId) -> impl Iterator<Item = BanPage> {
-        let names = pages.iter().flat_map(|page| &page.rulings).map(|&(name, _)| (name, prefix(founder)));
+        let names = pages.iter().flat_map(|page| &page.rulings).map(|&(name, it)| ((name, it.kind()), prefix(founder)));
         let ids = std::collections::BTreeSet::from_iter(names.filter_map(|it| Some(self.rulings.get(&it)?.2)));
         ids.into_iter().map(|id| self.pages[&place(id)].0.clone())
     }

@@ -82,7 +82,7 @@ impl Expulsions {
         let whole = |it: &Verified| it.signed.with(it.signed.maker.chain());
         let is_missing = |it: &&Verified| {
             let mut targets = targets_of(&it.signed.maker).chain([(it.named.0, None), it.named]);
-            let is_disowned = other.disowned == Some(it.signed.by);
+            let is_disowned = other.disowned.contains(&super::prefix(it.signed.by));
             it.stamped().is_none() && !is_disowned && targets.all(|target| other.taking(target).next().is_none())
         };
         self.all.values().filter(is_missing).map(move |it| {
