@@ -52,12 +52,20 @@ fn marbles(release: &str, folder: &Path, arguments: &[&str]) -> Command {
     command
 }
 
+/// Any port of a loopback address that is this peer's alone, so that nobody takes the port while the peer is down.
+fn own_address(folder: &Path) -> String {
+    let [a, b, c, ..] = wire::Hash::of(folder.as_os_str().as_encoded_bytes()).0;
+    format!("127.{}.{b}.{}:0", a | 128, 1 + c % 254)
+}
+
 async fn start(release: &str, folder: &Path, arguments: &[&str]) -> (Child, Client) {
     let mut command = marbles(release, folder, arguments);
-    command
-        .args(["--listen", "127.0.0.1:0", "--map-port", "never", "--dht", "off", "--lan", "off", "--marks"])
-        .arg(folder.with_extension("marks"));
-    command.arg("--state").arg(folder.with_extension("state"));
+    // A peer comes back on the ports that it had. With no DHT, friends who had all moved might never meet again.
+    if !folder.exists() {
+        command.args(["--listen", &own_address(folder), "--http", &own_address(folder)]);
+    }
+    command.args(["--map-port", "never", "--dht", "off", "--lan", "off"]);
+    command.arg("--marks").arg(folder.with_extension("marks")).arg("--state").arg(folder.with_extension("state"));
     let log = File::options().create(true).append(true).open(folder.with_extension("log")).unwrap();
     let process = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
     step(format!("{} starts", folder.display()));
@@ -227,12 +235,13 @@ async fn buggy_story(root: &Path) {
     assert!(matches!(insist(&bob, Action::Write("next door".into())).await, Outcome::Saved { .. }));
 
     assert!(peers.iter_mut().all(|(process, _)| process.try_wait().unwrap().is_none()), "a peer has ended");
-    // Each comes back at another port, so they go one at a time.
     for (peer, running) in peers.iter_mut().enumerate() {
         running.0.kill().await.unwrap();
         *running = start(FIRST, &folder(peer), &["run"]).await;
-        step("it finds the others");
-        run_until(FIRST, &folder(peer), &["status"], "2 contacts").await;
+        step("it hears from both others");
+        while running.1.status().await.unwrap().partners_up < 2 {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
     }
     let ada = &peers[1].1;
     assert!(matches!(insist(ada, Action::Take((home, 1))).await, Outcome::Saved { .. }));
@@ -243,4 +252,58 @@ async fn buggy_story(root: &Path) {
 #[tokio::test]
 async fn a_bug_in_the_rules_ends_no_peer_and_a_mended_program_resumes_the_yard() {
     tell(buggy_story).await;
+}
+
+/// Ada writes a sign at home, and this one in the yard to the west.
+async fn with_a_sign(folder: &Path, call: &str) -> (Child, Client, [wire::CellId; 2]) {
+    let (process, ada) = start(BUGGY, folder, &["new", "--local", "--cells", "9"]).await;
+    let home = ada.scene().await.cell;
+    for action in [Action::Write("home".into()), Action::Go(Direction::West)] {
+        assert!(matches!(insist(&ada, action).await, Outcome::Saved { .. }));
+    }
+    let west = ada.until(|scene| scene.cell != home).await.cell;
+    assert!(matches!(insist(&ada, Action::Write(call.into())).await, Outcome::Saved { .. }));
+    (process, ada, [home, west])
+}
+
+async fn sign_of(client: &Client, yard: wire::CellId) -> wire::Bytes {
+    step(format!("the sign of yard {yard}"));
+    loop {
+        if let Ok(audit) = client.audit(yard).await {
+            return client.read(yard, audit.view.sign.unwrap().hash).await.unwrap();
+        }
+    }
+}
+
+async fn halted_backup_story(root: &Path) {
+    let [folder, mended, unmended, backup] = ["ada", "mended", "unmended", "backup"].map(|name| root.join(name));
+    let (mut process, _, [home, west]) = with_a_sign(&folder, "advance").await;
+    run_until(BUGGY, &folder, &["status"], "panicked").await;
+    process.kill().await.unwrap();
+    let backup = backup.to_str().unwrap();
+    assert!(run(BUGGY, &folder, &["backup", backup]).await.contains(&format!("rules panic in cells {west}")));
+
+    assert!(run(BUGGY, &unmended, &["new", "--local", "--from", backup]).await.contains("--partial"));
+    let (_process, client) = start(FIRST, &mended, &["new", "--local", "--from", backup]).await;
+    assert_eq!([sign_of(&client, home).await, sign_of(&client, west).await], ["home", "advance"]);
+}
+
+#[tokio::test]
+async fn a_halted_yard_stops_no_backup_and_a_mended_program_restores_all_of_it() {
+    tell(halted_backup_story).await;
+}
+
+async fn dormant_story(root: &Path) {
+    let (folder, heir, backups) = (root.join("ada"), root.join("heir"), format!("{}/backups/", root.display()));
+    let (_old, _, [home, west]) = with_a_sign(&folder, "salvage").await;
+    assert!(run(BUGGY, &folder, &["backup", &backups]).await.contains("Saved"));
+    let (_new, client) = start(BUGGY, &heir, &["new", "--local", "--backup-only", "--from", &backups]).await;
+    run_until(BUGGY, &heir, &["status"], &format!("Cell {west} cannot be born")).await;
+    assert!(client.status().await.unwrap().alarms.iter().any(|it| it.cell == west));
+    assert_eq!(sign_of(&client, home).await, "home");
+}
+
+#[tokio::test]
+async fn a_dormant_yard_in_which_the_rules_panic_keeps_no_other_from_being_born() {
+    tell(dormant_story).await;
 }
