@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use store::Folder;
 use wire::Invite;
@@ -43,7 +43,7 @@ impl Launcher {
         let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
         let client = Client::in_folder(&dir).await.ok();
         let status = async { client.as_ref()?.status().await.ok() }.await;
-        if !status.is_some_and(|it| key::has_company(&it)) && is_needed(&dir) {
+        if !status.is_some_and(|it| key::has_company(&it) && it.on_backup == 0) && is_needed(&dir) {
             return Ok(None);
         }
         let invite = self.peers.ask(&dir, &["invite", "--uses", "1", "--for", "my other machine"]).await?;
@@ -101,7 +101,11 @@ impl Launcher {
 
 fn is_needed(dir: &Path) -> bool {
     let records = store::read_whole(dir).map(|it| Vec::from_iter(it.0));
-    records.is_ok_and(|it| peer::stored::is_only_copy(&it) || peer::stored::cells_that_depend_on(&it) > 0)
+    records.is_ok_and(|it| {
+        crate::backup::restoring::is_resting(dir, &it)
+            || peer::stored::is_only_copy(&it)
+            || peer::stored::cells_that_depend_on(&it) > 0
+    })
 }
 
 pub fn has_moved(dir: &Path) -> bool {
@@ -123,6 +127,29 @@ pub fn check_way_back(dir: &Path, pasted_invite: &str, has_key: bool) -> Result<
     let is_the_way_out = text_of(&given) == text_of(pasted_invite);
     ensure!(!is_the_way_out && (has_key || is_for_a_move(pasted_invite)), STILL_MOVED);
     Ok(())
+}
+
+/// For a command that is to start the folder's peer. An invite that brings the avatar back takes the move back.
+pub fn check_start(dir: &Path, pasted_invite: &str) -> Result<()> {
+    if check_way_back(dir, pasted_invite, false).is_err() {
+        bail!(
+            "{HAS_MOVED}, and starting it would log that machine out. To bring it back, press “Move my avatar to another \
+             machine” there, and join here with the invite that it shows. If you never played there, delete {}",
+            dir.join(MOVED_FILE).display()
+        );
+    }
+    Ok(take_the_move_back(dir)?)
+}
+
+/// Takes the move back for good if `start` succeeds. The peer would refuse a folder that has moved.
+pub async fn coming_back(dir: &Path, start: impl Future<Output = Result<()>>) -> Result<()> {
+    let given = std::fs::read(dir.join(MOVED_FILE)).ok();
+    take_the_move_back(dir)?;
+    let result = start.await;
+    if let (Err(_), Some(given)) = (&result, given) {
+        std::fs::write(dir.join(MOVED_FILE), given)?;
+    }
+    result
 }
 
 pub fn is_unused(dir: &Path) -> bool {

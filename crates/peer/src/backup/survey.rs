@@ -114,11 +114,10 @@ impl Survey {
     }
 
     /// The order that holds, of that one and the cells'.
-    pub fn order(&self) -> Option<&Order> {
+    pub fn order(&self) -> Option<Order> {
         let states = self.states().chain(&self.older).chain(self.beyond.states.values());
-        states.filter_map(State::order).fold(self.order.as_ref(), |last, order| {
-            if order.supersedes(last.map(Order::rank).unwrap_or_default(), &self.world) { Some(order) } else { last }
-        })
+        let orders = states.filter_map(State::order);
+        orders.fold(self.order.clone(), |last, order| order.after(last.as_ref(), &self.world).or(last))
     }
 
     /// Whether one of the snapshots is of an era that its cell has left, or of a birth that was given up.
@@ -227,6 +226,13 @@ impl Survey {
         born.extend(self.states().flat_map(|state| state.offspring().chain([state.id()])));
         let lineages = born.into_iter().flat_map(|cell| std::iter::successors(Some(cell), |&it| tree::parent(it)));
         lineages.filter(|cell| self.world.contains(*cell) && !self.cells.contains_key(cell)).collect()
+    }
+
+    /// The cells that have yet to be born from the backup on which this world was founded.
+    pub fn dormant(&self) -> BTreeSet<CellId> {
+        let unborn =
+            |parent: &State| Vec::from_iter(parent.dormant_children().filter(|it| !parent.children.contains_key(it)));
+        self.states().flat_map(unborn).collect()
     }
 
     /// The cells that an avatar is known to have been in, or made in.

@@ -168,8 +168,13 @@ impl Host {
         }
     }
 
-    pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
+    pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, mut request: CellRequest) {
         self.replicas.get_mut(&cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
+        if let CellRequest::Cut(_, cut) = &mut request
+            && self.has_no_room_for_cut(env, cell, *cut)
+        {
+            *cut = Default::default();
+        }
         if let CellRequest::Act { key, .. } = request
             && self.has_no_room_for_request(env, env.net.player_at(from.id), cell, &request)
         {
@@ -304,10 +309,6 @@ impl Host {
         {
             replica.note_caller(env.net.now, from);
         }
-    }
-
-    pub fn show_transit(&mut self, env: &mut Env, from: Contact, cell: CellId) {
-        self.touch(cell).into_iter().for_each(|replica| replica.show_transit(env, from));
     }
 
     pub fn on_check(&self, env: &mut Env, from: Contact, cell: CellId, assertion: Box<Assertion>) {

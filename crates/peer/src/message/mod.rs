@@ -145,7 +145,6 @@ impl Message {
                 }
                 RouteTalk::WhichWay => Needs::Nothing,
                 RouteTalk::Peek
-                | RouteTalk::InTransit
                 | RouteTalk::Check(_)
                 | RouteTalk::Checked(..)
                 | RouteTalk::Afar(..)

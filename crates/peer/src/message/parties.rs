@@ -49,7 +49,7 @@ impl Message {
                 CellRequest::Invites(..) | CellRequest::Order { .. } => Hosts,
             },
             Self::Route(_, talk) => match talk {
-                RouteTalk::Peek | RouteTalk::Afar(_) | RouteTalk::InTransit | RouteTalk::Check(_) => ToAHost,
+                RouteTalk::Peek | RouteTalk::Afar(_) | RouteTalk::Check(_) => ToAHost,
                 RouteTalk::Where { .. } | RouteTalk::WhichWay | RouteTalk::WhyStalled => ToAHost,
                 RouteTalk::WhereAreYou { .. } => ToAHost,
                 RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::Checked(..) | RouteTalk::Stalled(_) => FromAHost,

@@ -168,7 +168,7 @@ impl Peer {
         let chores_at = now + CHORES * rng.u32(..100) / 100;
         let announcer = Announcer::load(&env.net, game.base(), record(Record::Announcements));
         let mut peer = Self {
-            signer: super::signing::Signer::new(&env.net),
+            signer: super::signing::Signer::new(record(Record::SeenTables)),
             env,
             host,
             player,
@@ -179,6 +179,7 @@ impl Peer {
             doors,
             visitor: None,
             announcer,
+            backups: Default::default(),
             successors: Heard::load(&world, record(Record::Successors), record(Record::Announcements)),
             allowances: Allowances::default(),
             applicant,

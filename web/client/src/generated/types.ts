@@ -99,7 +99,11 @@ left_count: number,
 /**
  * Up to a hundred of them.
  */
-left_behind: Array<LeftRuling>, };
+left_behind: Array<LeftRuling>,
+/**
+ * The founder has taken over, and cell 0 has yet to confirm that. Its peer does the rest while it is online.
+ */
+is_takeover_pending: boolean, };
 
 /**
  * What an island is like, such as `"meadow"`.
@@ -1089,6 +1093,14 @@ knows_homestead: boolean,
  * In a successor that this peer has founded: the cells of its backup that have yet to have a whole group.
  */
 on_backup: number,
+/**
+ * In a sentence, why some of those cannot be born just now.
+ */
+births_wait: string | null,
+/**
+ * In a sentence, why the last backup that this peer has made by itself has failed.
+ */
+backup_failure: string | null,
 /**
  * What the other members of a small world run. In a large one, only those who cannot talk to this peer.
  */
