@@ -68,6 +68,8 @@ pub(crate) enum Record {
     Serials,
     /// Evidence against this disk that may be another folder's doing.
     Charge,
+    /// The tables that this peer's clients have read, and may be editing.
+    SeenTables,
 }
 
 impl Record {
