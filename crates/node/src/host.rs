@@ -126,6 +126,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         bail!("the key in {} was made for a local world, and this is none. Join in another --dir", dir.display());
     }
     let is_founding = matches!(start, Start::New { .. } | Start::Refound(_));
+    let is_rehearsal = matches!(&start, Start::Refound(it) if it.is_rehearsal);
     let is_visit = matches!(start, Start::Visit { .. });
     let only_visits = matches!(start, Start::Visit { hosts: false });
     match &start {
@@ -249,7 +250,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     let offer = crate::backup::offer::start(app.game, folder.path().to_owned(), mail.clone())?;
     let moved = options.restore_from;
     let restoring =
-        Births { game: app.game, folder: folder.clone(), moved, is_resting, is_founding, mail: mail.clone() }
+        Births { game: app.game, folder: folder.clone(), moved, is_resting, is_rehearsal, mail: mail.clone() }
             .start()?;
     if let Some(to) = options.backup_to.filter(|_| !is_visit) {
         let schedule = Schedule::new(app.game, folder.path(), &world, address.clone(), &to);

@@ -274,10 +274,14 @@ impl Collector {
                 let cell = copy.cell;
                 let copy = copy.without_the_erased(self.game, &self.world).ok_or(UnreadableCell(cell))?;
                 for chunk in copy.chunks() {
-                    if let Some(contents) = copies.chunk(chunk.hash) {
+                    let spare = || if shelf.has_chunk(chunk) { None } else { shelf.spare_chunk(cell, chunk) };
+                    // A shelf may not show at once what it has been given.
+                    if let Some(contents) = copies.chunk(chunk.hash).or_else(spare) {
                         shelf.keep_chunk(chunk, contents)?;
+                        self.round.bytes += u64::from(chunk.len);
+                    } else {
+                        self.want(shelf, cell, chunk);
                     }
-                    self.want(shelf, cell, chunk);
                 }
                 self.round.collection.copies.push(copy);
             }

@@ -198,7 +198,7 @@ pub struct RestoredCell {
     pub(crate) state: Bytes,
     pub(crate) chunks: group::ChunkList,
     /// Its time, which has run on since the backup.
-    pub(crate) tick: wire::Tick,
+    pub tick: wire::Tick,
     /// Those of its chunks that could be read.
     pub(crate) contents: Vec<(ChunkRef, Bytes)>,
 }

@@ -20,7 +20,7 @@ const MOVING: &str = "moving";
 /// The id of each world that the folder has left, or was about to. It outlasts `ancestors/`, which the player may delete.
 const LEFT_FILE: &str = "ancestors.list";
 /// The anchor stays where it is: to move it would spoil it for a folder that has to go back.
-const OF_ONE_WORLD: [&str; 8] = [
+const OF_ONE_WORLD: [&str; 9] = [
     LOG_FILE,
     LINEAGE_FILE,
     DAMAGED_LOG_FILE,
@@ -29,6 +29,7 @@ const OF_ONE_WORLD: [&str; 8] = [
     COPIES_DIR,
     NEW_INVITE_FILE,
     crate::RESTORING_FILE,
+    crate::SPARES_DIR,
 ];
 
 impl Folder {

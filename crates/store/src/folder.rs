@@ -118,8 +118,9 @@ impl Folder {
     /// Removes the cells of a founding that was never finished. Nothing in them has been acknowledged.
     pub fn clear_unfinished_founding(&self) -> Result<(), Error> {
         if self.path.join(FOUNDING_FILE).exists() && !self.path.join(PROFILE_FILE).exists() {
-            let copies = self.path.join(COPIES_DIR);
-            files::if_found(fs::remove_dir_all(&copies)).at(&copies)?;
+            for dir in [COPIES_DIR, crate::SPARES_DIR].map(|name| self.path.join(name)) {
+                files::if_found(fs::remove_dir_all(&dir)).at(&dir)?;
+            }
             for path in [LOG_FILE, crate::RESTORING_FILE, FOUNDING_FILE].map(|name| self.path.join(name)) {
                 files::if_found(fs::remove_file(&path)).and_then(|_| files::sync_dir(&self.path)).at(&path)?;
             }

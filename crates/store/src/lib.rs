@@ -9,6 +9,7 @@
 //! | `log` | every record ([`Log`]) | written again by a running peer; else set aside as `log.damaged`, whose chunks stay; the peer starts with no replicas |
 //! | `lineage` | in a successor, a spare of the peer's lineage and first contacts | made again |
 //! | `restoring` | in a successor's first folder, the backup from which its dormant cells are born ([`Restoring`]) | mended from its own copies |
+//! | `spare-chunks/` | beside it, the chunks that this backup lacked and another source had | the birth waits, or goes without |
 //! | `damaged/` | any damaged log that was set aside before that one | |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | set aside as `HASH.damaged` when it is read, and fetched again |
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
@@ -46,7 +47,7 @@ mod records;
 mod seed;
 
 pub use ancestors::{has_left, kept_world, last_left};
-pub use archive::{Archive, Catalog, Choice, Cradle, Dated, Filling, Manifest, PassedOver, Restoring};
+pub use archive::{Archive, Catalog, Choice, Cradle, Dated, Filling, Manifest, PassedOver, Restoring, Unborn};
 pub use backup::{Damage, Draft, Source};
 pub use chunks::Chunks;
 pub use copies::Copies;
@@ -70,5 +71,6 @@ pub const DAMAGED_DIR: &str = "damaged";
 pub const NEW_INVITE_FILE: &str = "invite.new";
 pub const ANCESTORS_DIR: &str = "ancestors";
 pub const RESTORING_FILE: &str = "restoring";
+pub const SPARES_DIR: &str = "spare-chunks";
 pub const CHUNKS_DIR: &str = "chunks";
 pub const COPIES_DIR: &str = "copies";

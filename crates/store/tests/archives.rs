@@ -165,6 +165,71 @@ fn a_damaged_backup_is_not_passed_over_in_silence_and_counts_for_nothing() {
 }
 
 #[test]
+fn a_damaged_backup_is_named_until_a_whole_one_has_followed_it() {
+    let (dir, mut played) = (tempfile::tempdir().unwrap(), Played::new());
+    played.back_up(dir.path(), 1, 3);
+    let (second, _) = played.write(0, 1).back_up(dir.path(), 2, 3);
+    fs::write(&second, "damaged").unwrap();
+    let archive = Archive::lock(dir.path(), &played.world).unwrap();
+    drop(archive.begin(&archive.catalog().unwrap(), None).unwrap());
+    drop(archive);
+    assert_eq!(Choice::of(dir.path(), None).unwrap().passed_over, [PassedOver::Damaged(second.clone())]);
+
+    played.back_up(dir.path(), 3, 3);
+    assert!(
+        Choice::of(dir.path(), None).unwrap().passed_over.is_empty() && second.with_added_extension("damaged").exists()
+    );
+}
+
+#[test]
+fn a_damaged_label_hides_no_backup_and_is_mended_by_its_own_world_alone() {
+    let [dir, folder] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (dir, folder, old) = (dir.path(), folder.path(), Played::new());
+    old.back_up(dir, 1, 1);
+    let (below, mut new) = (dir.join("successor"), Played { world: old.world.succeeded_by([2; 32]), ..Played::new() });
+    let (mut latest, _) = new.write(0, 1).back_up(&below, 2, 1);
+    let (label, sound) = (below.join("driftmoor-backups"), new.world.id().to_string().into_bytes());
+    let flipped = |bit: u8| [&sound[..5], &[sound[5] ^ bit], &sound[6..]].concat();
+    for (damaged, day) in [flipped(1), flipped(0x80), Vec::new(), sound.repeat(2)].into_iter().zip(3..) {
+        fs::write(&label, damaged).unwrap();
+        let choice = Choice::of(dir, None).unwrap();
+        assert_eq!((choice.path, choice.passed_over), (latest, Vec::new()));
+        assert_eq!([dir, &below].map(Archive::damaged_label), [None, Some(label.clone())]);
+        assert!(Archive::lock(&below, &World::new([9; 32], 2, 9)).is_err());
+        assert_eq!(Archive::place_of(dir, folder, &new.world), below);
+        (latest, _) = new.write(0, day).back_up(&below, day, 1);
+        assert_eq!(fs::read(&label).unwrap(), sound);
+    }
+    fs::remove_file(&label).unwrap();
+    assert_eq!((Archive::choose(dir).unwrap(), Archive::damaged_label(&below)), (latest, Some(label)));
+}
+
+#[test]
+fn a_restore_is_told_of_a_successors_backup_that_was_put_among_the_old_worlds() {
+    let ([dir, other], old) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), Played::new());
+    let (own, _) = old.back_up(dir.path(), 1, 1);
+    let (theirs, _) = Played { world: old.world.succeeded_by([2; 32]), ..Played::new() }.back_up(other.path(), 2, 1);
+    let stray = dir.path().join("stray.cut");
+    fs::rename(theirs, &stray).unwrap();
+    let choice = Choice::of(dir.path(), None).unwrap();
+    assert_eq!((choice.path, choice.passed_over), (own, vec![PassedOver::OtherWorld(stray)]));
+}
+
+#[test]
+fn a_pin_holds_a_backup_that_has_been_renamed_and_no_other() {
+    let (dir, mut played) = (tempfile::tempdir().unwrap(), Played::new());
+    let (first, _) = played.write(0, 1).back_up(dir.path(), 1, 1);
+    let (pin, renamed) = (Archive::pin(&first).unwrap(), dir.path().join("founding.cut"));
+    fs::rename(&first, &renamed).unwrap();
+    played.write(0, 2).back_up(dir.path(), 2, 1);
+    let (last, _) = played.write(0, 3).back_up(dir.path(), 3, 1);
+    assert_eq!(Archive::list(dir.path()), [renamed.clone(), last]);
+    fs::remove_file(pin).unwrap();
+    played.back_up(dir.path(), 4, 1);
+    assert!(!renamed.exists());
+}
+
+#[test]
 fn a_pinned_backup_keeps_its_chunks_even_if_a_kill_came_as_it_was_being_pruned() {
     let (dir, mut played) = (tempfile::tempdir().unwrap(), Played::new());
     let (first, _) = played.write(0, 1).back_up(dir.path(), 1, 1);

@@ -10,7 +10,7 @@ use game::Game;
 use peer::backup::{Extent, Losses, Restoration};
 use peer::cuts::{Collector, Progress, Scope};
 use peer::succession::{clocks_record, merge_backed_up};
-use store::{Archive, Dated, Manifest};
+use store::{Archive, Cradle, Dated, Manifest};
 use wire::Rng;
 
 use super::save::{are_lost, describe_gaps, latest_standings, open_folder, remind_of_the_key, waiting_cells};
@@ -37,7 +37,11 @@ pub async fn renew(
     let rng = Rng::with_seed(u64::from_le_bytes(crate::random()));
     let mut collector = Collector::new(game, world, Scope::Everything, rng, std::mem::take(&mut folder.snapshots));
     collector.pass_over(waiting_cells(client).await?);
+    // If the backup that this world rests on is away, the dormant cells that do not answer are reported as missing.
+    let cradle = Cradle::open(dir, None, game).ok().flatten();
+    let unborn = cradle.as_ref().map(|it| it.unborn(game));
     let mut filling = archive.begin(&catalog, earlier.as_ref())?;
+    filling.unborn = unborn.as_ref();
     let unfinished =
         || format!("the backup is unfinished. What it has fetched stays in {}, for the next", to.display());
     let (collection, progress) =
@@ -46,6 +50,7 @@ pub async fn renew(
     let (standings, now) = (latest_standings(client).await, SystemTime::now());
     let date = now.duration_since(UNIX_EPOCH).unwrap_or_default();
     folder.own_records.push(clocks_record(date, collection.ticks()));
+    folder.own_records.extend(cradle.iter().map(|it| it.clocks(|cell| !collection.has_image_of(cell))));
     folder.own_records.extend(standings.iter().flatten().cloned());
     let before = earlier.as_ref().map(|it| &it.manifest);
     let own_records = merge_backed_up(&world, &folder.own_records, before.map_or(&[], |it| &it.own_records));
@@ -105,7 +110,11 @@ pub async fn renew(
     }
     super::refound::describe(&losses, Duration::ZERO, &mut sheet);
     for path in damaged {
-        sheet.section("Note", wrap(&format!("An earlier backup was damaged, and is now {}", path.display())));
+        let words = match path.exists() {
+            true => format!("An earlier backup is damaged: {}", path.display()),
+            false => format!("An earlier backup was damaged, and is now {}", Archive::set_aside_as(&path).display()),
+        };
+        sheet.section("Note", wrap(&words));
     }
     match archive.prune(&saved, keep.get()) {
         Ok(irreplaceable) => {

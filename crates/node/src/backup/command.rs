@@ -134,6 +134,11 @@ fn check(game: &'static dyn Game, path: &Path) -> Result<(Sheet, bool)> {
             }
         }
     }
+    for label in Archive::generations(path).filter_map(|it| Archive::damaged_label(&it)) {
+        let words = "does not name the world of the backups beside it. They can be restored all the same.";
+        sheet.section("Damaged", wrap(&format!("{} {words}", label.display())));
+        is_sound = false;
+    }
     sheet.section("Note", super::sources::describe(&passed_over).iter().flat_map(|it| wrap(it)));
     Ok((sheet, is_sound))
 }

@@ -10,7 +10,7 @@ use peer::Key;
 use peer::backup::{InboxCopy, Losses, NewWorld, Restoration, Snapshot, Survey, Terms};
 use peer::succession::{Inheritance, age_of, clocks_of, order_in};
 use store::{Archive, Chunks, Damage, Marks, Profile, Restoring, Seed, Source};
-use wire::{Admission, Bytes, CellId, Contact, Hash, Identity, Order, PeerId, ProviderTable, Secrets, World};
+use wire::{Admission, Bytes, CellId, ChunkRef, Contact, Hash, Identity, Order, PeerId, ProviderTable, Secrets, World};
 
 use super::collect::Collected;
 use super::some_of;
@@ -75,6 +75,7 @@ pub enum Members<'a> {
 pub struct Refounding {
     new: NewWorld,
     sources: Sources,
+    spares: Vec<ChunkRef>,
     /// With the first source, which stays in the same folder.
     shares_chunks: bool,
     pub providers: Option<ProviderTable>,
@@ -89,32 +90,34 @@ pub struct Refounding {
     clocks: (Key, Bytes),
     /// Whether it has the moderators' inbox, as of the newest copy of that cell.
     has_inbox: bool,
-    is_rehearsal: bool,
+    pub is_rehearsal: bool,
 }
 
-/// `order` is the latest that the sources' records have.
+/// `order` is the latest that the sources' records have. With the [spares](Restoring::spares) that it needs.
 fn new_world(
     game: &'static dyn Game,
     sources: &[Source],
     order: Option<Order>,
     inbox: Option<CellId>,
     leeway: Leeway,
-) -> Result<NewWorld> {
+) -> Result<(NewWorld, Vec<ChunkRef>)> {
     let old = sources[0].world;
     if let Some(dated) = foundation(sources) {
         let restoration = Restoration::of(game, old, &dated.manifest.collection, dated);
         let order = restoration.order(order);
         check_rules(game, order.as_ref())?;
         let mut new = restoration.found(old.succeeded_by(random()), order, inbox)?;
-        // To read all of a large one would take hours.
-        for (cell, hash) in dated.bad_chunks(dated.manifest.bytes <= super::command::MAX_FILE)? {
-            // A birth also reads the old world's folder, which a member's first source is.
-            let has_a_spare = inbox.is_some() && sources[0].chunk(hash)?.is_some();
-            if !has_a_spare && new.lacking.insert((cell, hash)) {
+        // To read all of a large one would take hours. That is worth it only if another backup can mend it.
+        let has_a_second = sources.iter().filter(|it| it.dated.is_some()).count() > 1;
+        let mut spares = BTreeMap::new();
+        for (cell, hash) in dated.bad_chunks(has_a_second || dated.manifest.bytes <= super::command::MAX_FILE)? {
+            if let Some(contents) = find(sources, hash)? {
+                spares.insert(hash, contents.len() as u32);
+            } else if new.lacking.insert((cell, hash)) {
                 *new.losses.missing_chunks.entry(cell).or_default() += 1;
             }
         }
-        return Ok(new);
+        return Ok((new, spares.into_iter().map(|(hash, len)| ChunkRef { hash, len }).collect()));
     }
     let snapshots: Vec<_> = sources.iter().flat_map(|source| &source.snapshots).collect();
     ensure!(!snapshots.is_empty(), "these hold no copy of any cell. Add the backups or folders of other friends");
@@ -129,7 +132,7 @@ fn new_world(
     for source in sources {
         new.compare_with(&source.witnessed);
     }
-    Ok(new)
+    Ok((new, Vec::new()))
 }
 
 /// Durably gives a folder its first log, which proves itself current.
@@ -159,7 +162,7 @@ impl Refounding {
         let (old, date) = (sources[0].world, UNIX_EPOCH.elapsed().unwrap_or_default());
         let records = Vec::from_iter(sources.iter().flat_map(|it| it.own_records.clone()));
         let inbox = if let Members::Kept(_, _, inheritance, _) = &members { inheritance.inbox_cell() } else { None };
-        let mut new = new_world(game, sources, order_in(&old, &records), inbox, leeway)?;
+        let (mut new, spares) = new_world(game, sources, order_in(&old, &records), inbox, leeway)?;
         let age = foundation(sources).map(|it| date.saturating_sub(it.manifest.date));
         let (age, clocks) = (age.or_else(|| age_of(&new, &records, date)), clocks_of(&new, &records, date));
         let mut has_inbox = false;
@@ -184,6 +187,7 @@ impl Refounding {
         Ok(Self {
             new,
             sources: read,
+            spares,
             shares_chunks: false,
             providers,
             inherited,
@@ -256,10 +260,28 @@ impl Refounding {
     pub fn room_needed(&mut self, founder: Contact) -> Result<u64> {
         let (records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&[]));
         let mut needed = records.iter().map(|(_, value)| value.len() as u64).sum();
-        for chunk in chunks {
+        for chunk in chunks.iter().chain(&self.spares) {
             needed += self.sources.all[0].chunk(chunk.hash)?.map_or(peer::Limits::on_disk(chunk.len.into()), |_| 0);
         }
         Ok(needed)
+    }
+
+    fn copy_chunks(&self, chunks: impl IntoIterator<Item = ChunkRef>, store: &Chunks, folder: &Path) -> Result<()> {
+        store.create_dir().with_context(|| unwritable(folder))?;
+        for chunk in chunks {
+            if self.shares_chunks && self.sources.all[0].share_chunk(chunk.hash, store) {
+                continue;
+            }
+            let contents =
+                self.new.chunk(chunk.hash).map_or_else(|| find(&self.sources.all, chunk.hash), |it| Ok(Some(it)))?;
+            // A large backup's chunks have not been read before. The peer's `status` tells of this one.
+            if contents.is_none() && foundation(&self.sources.all).is_some() && !self.spares.contains(&chunk) {
+                continue;
+            }
+            let contents = contents.context("a copy has changed while it was read. Stop its peer, and try again")?;
+            store.seed(chunk.hash, &contents).with_context(|| unwritable(folder))?;
+        }
+        Ok(())
     }
 
     /// Durably writes the cells into a folder whose founding has begun, and returns the report for its founder.
@@ -275,20 +297,10 @@ impl Refounding {
         self.new.world = profile.world;
         let order = self.new.order(identity);
         let (mut records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&random::<32>()));
-        let (store, unwritable) = (Chunks::of(folder), || unwritable(folder));
-        store.create_dir().with_context(unwritable)?;
-        for chunk in chunks {
-            if self.shares_chunks && self.sources.all[0].share_chunk(chunk.hash, &store) {
-                continue;
-            }
-            let contents =
-                self.new.chunk(chunk.hash).map_or_else(|| find(&self.sources.all, chunk.hash), |it| Ok(Some(it)))?;
-            // A large backup's chunks have not been read before. The peer's `status` tells of this one.
-            if contents.is_none() && foundation(&self.sources.all).is_some() {
-                continue;
-            }
-            let contents = contents.context("a copy has changed while it was read. Stop its peer, and try again")?;
-            store.seed(chunk.hash, &contents).with_context(unwritable)?;
+        let unwritable = || unwritable(folder);
+        self.copy_chunks(chunks, &Chunks::of(folder), folder)?;
+        if !self.spares.is_empty() {
+            self.copy_chunks(self.spares.iter().copied(), &Restoring::spares(folder), folder)?;
         }
         let rests_on = foundation(&self.sources.all);
         // The old world may go on making backups there. A disk that is only for reading takes no pin.

@@ -11,6 +11,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use game::{Game, guard};
 use peer::backup::Restoration;
+use peer::succession::ticks_in;
 use peer::{Input, RestoredCell};
 use store::{Archive, Cradle, Dated, Folder};
 use tokio::sync::mpsc;
@@ -31,8 +32,8 @@ pub struct Births {
     pub moved: Option<PathBuf>,
     /// The folder has founded its world on a backup, and is not known to be done with it.
     pub is_resting: bool,
-    /// Its founding has just pinned the backup, unless that is a rehearsal, which must leave none.
-    pub is_founding: bool,
+    /// That must leave no pin.
+    pub is_rehearsal: bool,
     pub mail: mpsc::Sender<Mail>,
 }
 
@@ -102,7 +103,7 @@ impl Births {
                          do. Run the peer in that folder.";
         let mut cradle = Cradle::open(self.folder.path(), self.moved.as_deref(), self.game)?.context(elsewhere)?;
         let path = &cradle.backup.path;
-        if !self.is_founding
+        if !self.is_rehearsal
             && !Archive::is_pinned(path)
             && let Err(error) = Archive::pin(path)
         {
@@ -126,12 +127,19 @@ impl Births {
             }
             found => found.map_err(|error| away = Some(error)).ok()?,
         };
-        let since = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(cradle.backup.manifest.date);
+        let (manifest, date) = (&cradle.backup.manifest, UNIX_EPOCH.elapsed().unwrap_or_default());
+        let since = date.saturating_sub(manifest.date);
         let restored = guard::contain(Some(cell), || restoration.restore(cell, &cradle.restoring.terms, since, read));
         if let Some(fault) = guard::take_fault() {
             self.send(Input::GamePanicked(guard::Fault { cell: Some(cell), ..fault }));
         }
-        let restored = restored.context("the game's rules panic on it, so it waits for a mended release")??;
+        let mut restored = restored.context("the game's rules panic on it, so it waits for a mended release")??;
+        // Only an image says what its cell's clock read.
+        if !manifest.collection.has_image_of(cell)
+            && let Some(&tick) = ticks_in(&manifest.own_records, date).get(&cell)
+        {
+            restored.tick = restored.tick.max(tick);
+        }
         away.map_or(Ok(restored), |error| Err(error.into()))
     }
 
@@ -159,6 +167,7 @@ pub fn is_resting(dir: &Path, records: &[(peer::Key, wire::Bytes)]) -> bool {
 pub fn forget_the_backup_if_done(dir: &Path, records: &[(peer::Key, wire::Bytes)]) {
     if peer::stored::is_done_with_its_backup(records) {
         let _ = std::fs::remove_file(dir.join(store::RESTORING_FILE));
+        let _ = std::fs::remove_dir_all(dir.join(store::SPARES_DIR));
     }
 }
 

@@ -103,6 +103,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     let ((dormant, _), unborn) = (dormant_cells(game, &survey, [dir].into_iter(), None), survey.dormant());
     drop(survey);
     snapshots.extend(dormant.iter().flat_map(|it| &it.snapshots).filter(|it| unborn.contains(&it.cell)).cloned());
+    folder.own_records.extend(dormant.iter().flat_map(|it| it.own_records.clone()));
     let silent = &gaps.lacking | &gaps.frozen;
     // By now it has met the cells' hosts.
     let standings = match &client {

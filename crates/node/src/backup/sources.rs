@@ -209,7 +209,7 @@ pub fn describe(passed_over: &[PassedOver]) -> Vec<String> {
         }
         PassedOver::HasMore(path) => format!("{} is partial, but has play that it may lack.", path.display()),
         PassedOver::Damaged(path) => format!("{} is damaged, and may be later.", path.display()),
-        PassedOver::OtherWorld(path) => format!("{} is of a related world, and may be later.", path.display()),
+        PassedOver::OtherWorld(path) => format!("{} is of another world, and may be later.", path.display()),
     };
     passed_over.iter().map(sentence).collect()
 }

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use peer::backup::Survey;
+use peer::succession::ticks_in;
 use protocol::Status;
 use store::{Archive, Source};
-use wire::{CellId, ChunkRef};
+use wire::{CellId, ChunkRef, Tick};
 
 use crate::archives::{archive_of, back_up, chunk_in, flip_a_byte};
 use crate::backups::{move_key, sail};
@@ -82,6 +84,67 @@ async fn a_second_successor_has_the_firsts_play_and_its_dormant_cells() {
     new.reconnect_in_successor(0).await;
     assert_eq!(chat(&new, 0).await, ["in the successor"]);
     assert_is_whole(&new, &logbook).await;
+}
+
+#[tokio::test]
+async fn their_clocks_run_on_in_a_backup_file_and_in_a_second_successor() {
+    let Resting { _old, mut new, backups, .. } = resting().await;
+    let (backup, date) = (file(&new, "backup"), UNIX_EPOCH.elapsed().unwrap());
+    let clock_in = |path: &std::path::Path, date| {
+        ticks_in(&Source::open(path, &rules::Driftmoor).unwrap().own_records, date).get(&LAST).copied()
+    };
+    assert_eq!(new.cli(0, &["backup", &backup]).await.code, 0);
+    let (first, copied) = (clock_in(&backups, date).unwrap(), clock_in(backup.as_ref(), date));
+    assert!(copied.is_some_and(|it| it.0.abs_diff(first.0) <= Tick::PER_SECOND), "{copied:?} for {first:?}");
+
+    new.start(0, &["refound"]);
+    new.reconnect_in_successor(0).await;
+    let due = clock_in(&backups, UNIX_EPOCH.elapsed().unwrap()).unwrap();
+    sail(new.client(0), LAST.0).await;
+    let tick = fresh(new.client(0)).await.tick;
+    assert!(tick.0 + Tick::PER_SECOND >= due.0, "{tick:?} for {due:?}");
+}
+
+/// The backup is away meanwhile, so that the friends who come to vote in the parents bring about no birth.
+async fn with_friends(Resting { new, backups, .. }: &mut Resting, count: usize) {
+    fs::rename(&*backups, backups.with_extension("away")).unwrap();
+    new.start(0, &["run"]);
+    status_with(new, |it| it.births_wait.is_some()).await;
+    for _ in 0..count {
+        new.join(0).await;
+    }
+    new.settled(0).await;
+}
+
+#[tokio::test]
+async fn a_last_backup_into_the_folder_has_those_whose_parents_are_frozen() {
+    let mut resting = resting().await;
+    with_friends(&mut resting, 2).await;
+    let Resting { _old, mut new, backups, logbook } = resting;
+    new.kill(&[1, 2]).await;
+    status_with(&new, |it| it.hosted.iter().all(|it| it.lacks_majority())).await;
+    fs::rename(backups.with_extension("away"), &backups).unwrap();
+    let ran = new.cli(0, &["backup", backups.to_str().unwrap()]).await;
+    assert!(ran.code == 1 && ran.out.contains("PARTIAL") && !ran.out.contains("Missing"), "{ran:?}");
+    new.kill(&[0]).await;
+    assert!(is_dormant(&new));
+
+    let last = Archive::list(&backups.join("successor")).remove(0);
+    new.start(0, &["refound", "--partial", "--backup-only", "--from", last.to_str().unwrap()]);
+    new.reconnect_in_successor(0).await;
+    assert_is_whole(&new, &logbook).await;
+}
+
+#[tokio::test]
+async fn a_friend_is_told_that_they_wait_for_the_founder_though_their_parents_sleep() {
+    let mut resting = resting().await;
+    with_friends(&mut resting, 1).await;
+    let new = &mut resting.new;
+    new.stop(0, rustix::process::Signal::TERM).await;
+    let parents_sleep = |status: &Status| status.hosted.iter().filter(|it| it.awake).count() <= 1;
+    let status = async || new.client(1).status().await.ok().filter(parents_sleep);
+    let wait = eventually("the parents to sleep", status).await.births_wait;
+    assert!(wait.is_some_and(|it| it.contains("wait for its founder")));
 }
 
 #[tokio::test]

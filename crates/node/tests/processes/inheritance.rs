@@ -21,18 +21,39 @@ async fn until_admission(world: &World, peer: usize, is_it: fn(&Admission) -> bo
     eventually("a change of standing", admission).await;
 }
 
+/// Peer 1 has deposed the founder's stolen key while the others were away, and has stopped. Returns its id too.
+async fn after_an_unheard_takeover() -> (World, wire::PlayerId) {
+    let mut world = World::of(3).await;
+    let (key, heir) = (file(&world, "recovery.txt"), world.client(1).player());
+    ok(&world, 0, &["recovery", "new", &key]).await;
+    eventually("the news", async || world.client(1).moderate(None).await.ok()?.recovery_key).await;
+    world.settled(0).await;
+    world.kill(&[0, 2]).await;
+    ok(&world, 1, &["recovery", "use", "--stolen", &key]).await;
+    world.stop(1, Signal::TERM).await;
+    (world, heir)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue U5: the stolen key is the founder again")]
+async fn a_takeover_holds_in_a_successor_that_its_signer_follows() {
+    let (mut world, heir) = after_an_unheard_takeover().await;
+    let stolen = world.client(0).player();
+    world.start(2, &["refound"]);
+    world.reconnect_in_successor(2).await;
+    world.start(1, &["follow"]);
+    world.reconnect_in_successor(1).await;
+    say(&world, 1, "in the successor").await;
+    world.settled(1).await;
+    let founder = eventually("the staff", async || world.client(1).moderate(None).await.ok()?.founder).await;
+    assert!(founder != stolen, "known issue U5: the stolen key is the founder again");
+    assert_eq!(founder, heir);
+}
+
 #[tokio::test]
 async fn a_takeover_that_no_cell_has_taken_up_holds_in_a_successor_that_its_signer_founds_or_renews_it_in() {
     for founder in [1, 2] {
-        let mut world = World::of(3).await;
-        let (key, heir) = (file(&world, "recovery.txt"), world.client(1).player());
-        ok(&world, 0, &["recovery", "new", &key]).await;
-        eventually("the news", async || world.client(1).moderate(None).await.ok()?.recovery_key).await;
-        world.settled(0).await;
-        world.kill(&[0, 2]).await;
-        ok(&world, 1, &["recovery", "use", "--stolen", &key]).await;
-        world.stop(1, Signal::TERM).await;
-
+        let (mut world, heir) = after_an_unheard_takeover().await;
         world.start(founder, &["refound"]);
         world.reconnect_in_successor(founder).await;
         if founder != 1 {

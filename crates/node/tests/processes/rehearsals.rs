@@ -78,3 +78,21 @@ async fn a_world_whose_only_voter_runs_with_the_same_key_is_running_too() {
     say(&world, 1, "undisturbed").await;
     assert!(world.client(1).status().await.unwrap().successors.is_empty());
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue U10: a healthy world was succeeded unasked")]
+async fn a_backup_founds_no_successor_unasked_of_a_healthy_world_in_which_nobody_is_online() {
+    let mut world = World::of(1).await;
+    let (backup, folder) = (file(&world, "backup"), world.folder(0));
+    ok(&world, 0, &["backup", &backup]).await;
+    assert!(world.stop(0, Signal::TERM).await.success());
+    let old = store::read_profile(&folder, &rules::Driftmoor).unwrap().unwrap().world;
+
+    let mut refound = world.spawn(0, &["refound", "--from", &backup]);
+    let refusal = tokio::select! {
+        ended = refound.wait() => Some(ended.unwrap()),
+        () = eventually("a successor", async || store::has_left(&folder, &old).then_some(())) => None,
+    };
+    assert!(!store::has_left(&folder, &old), "known issue U10: a healthy world was succeeded unasked");
+    assert_eq!(refusal.and_then(|it| it.code()), Some(1));
+}

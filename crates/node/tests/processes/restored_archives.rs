@@ -107,3 +107,37 @@ async fn a_check_reads_the_backups_of_every_world_in_the_folder() {
     flip_a_byte(&chunk_in(&dir, pages[0]), 9);
     assert_eq!(world.cli(0, &["backup", "--check", &name]).await.code, 1);
 }
+
+#[tokio::test]
+async fn a_check_names_a_damaged_label_and_the_next_backup_mends_it() {
+    let world = World::of(1).await;
+    let (dir, name) = archive_of(&world);
+    back_up(&world, &[]).await;
+    flip_a_byte(&dir.join("driftmoor-backups"), 5);
+    let ran = world.cli(0, &["backup", "--check", &name]).await;
+    assert!(ran.code == 1 && one_line(&ran.out).contains("does not name the world"), "{ran:?}");
+    back_up(&world, &[]).await;
+    assert_eq!(world.cli(0, &["backup", "--check", &name]).await.code, 0);
+}
+
+#[tokio::test]
+async fn a_dormant_cell_is_born_with_a_chunk_that_only_a_second_backup_had_at_the_founding() {
+    let (mut world, _, pages) = played(1).await;
+    let (dir, name) = archive_of(&world);
+    back_up(&world, &[]).await;
+    let far = dir.with_extension("far");
+    copy_folder(&dir, &far);
+    sail(world.client(0), 1501).await;
+    back_up(&world, &[]).await;
+    world.kill(&[0]).await;
+    flip_a_byte(&chunk_in(&dir, pages[0]), 9);
+    fs::remove_file(chunk_in(&dir, pages[1])).unwrap();
+
+    let mut new = World::empty();
+    move_key(&world, 0, &new, 0).await;
+    new.add(&["new", "--backup-only", "--from", &name, "--from", far.to_str().unwrap()]).await;
+    fs::remove_dir_all(&far).unwrap();
+    for page in pages {
+        eventually("a page", async || new.client(0).read(ABROAD, page.hash).await.ok()).await;
+    }
+}

@@ -28,6 +28,10 @@ pub trait Shelf: Pieces {
     fn earlier_ends(&self, _: CellId) -> Vec<Index> {
         Vec::new()
     }
+    /// A chunk of one of those copies that is not on the shelf, but can be had without asking a host.
+    fn spare_chunk(&self, _: CellId, _: ChunkRef) -> Option<Bytes> {
+        None
+    }
     fn has_chunk(&self, name: ChunkRef) -> bool;
     fn keep_chunk(&mut self, name: ChunkRef, contents: Bytes) -> Result<(), Self::Error>;
 }

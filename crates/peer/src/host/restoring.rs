@@ -4,21 +4,21 @@
 //! A parent commits a child's founder once. So the keeper offers a seat only when it has stored all of that cell: another folder
 //! with its key, or one whose backup is away, offers none, and the cell stays dormant.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use group::{Configuration, Era, LogSnapshot};
-use wire::{Blob, Bytes, CellId, ChunkRef, Contact, MemberId, Time, decode, encode};
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Index, MemberId, PeerId, Time, decode, encode};
 
 use super::Host;
 use crate::Effect;
 use crate::backup::MAX_COPIED_CELLS;
-use crate::cell::tree;
+use crate::cell::{Applied, State, tree};
 use crate::disk::{Record, Waiter};
 use crate::env::Env;
 use crate::io::RestoredCell;
 use crate::message::{Message, OfferTalk};
-use crate::net::Net;
 use crate::sizes::GROUP_SIZE;
 
 /// Cells that nobody waits for, from the call for their birth until their groups are whole. Their copies share one uplink.
@@ -47,6 +47,8 @@ pub(crate) struct Restoring {
     young: BTreeMap<CellId, Time>,
     /// All that were born here and have yet to have a whole group. They are in the record too.
     short: BTreeSet<CellId>,
+    /// Of each parent that this peer hosts, as of that entry. A parent never gains dormant children.
+    keepers: RefCell<BTreeMap<CellId, (Index, Option<PeerId>)>>,
     recount_at: Time,
     /// When `dormant` is next written, if it has changed.
     save_at: Option<Time>,
@@ -106,17 +108,41 @@ impl Host {
     }
 
     /// In a sentence, what dormant cells wait for: what the shell has `told` of this peer's backup, or a keeper who is away.
-    pub fn births_wait(&self, net: &Net, told: Option<&String>) -> Option<String> {
+    pub fn births_wait(&self, env: &Env, told: Option<&String>) -> Option<String> {
         let Restoring { dormant, has_record, births, .. } = &self.restoring;
         if told.is_some() && (!has_record || !dormant.is_empty() || !births.is_empty()) {
             return told.cloned();
         }
-        let mut keepers =
-            self.replicas.values().filter_map(|it| Some(it.state()?.additions.dormant.as_ref()?.keeper.id));
-        let keeper = keepers.find(|&it| it != net.me.id && !net.is_responsive(it))?;
+        let keeper = self.absent_keeper(env)?;
         Some(format!(
             "Some cells have yet to be born from this world's backup. They wait for its founder, peer {keeper:.8}."
         ))
+    }
+
+    /// A sleeping parent's state is read for this, and read again only if it has changed and its keeper is away.
+    fn absent_keeper(&self, env: &Env) -> Option<PeerId> {
+        let net = &env.net;
+        net.world.ancestor?;
+        let is_away = |keeper: &PeerId| *keeper != net.me.id && !net.is_responsive(*keeper);
+        let keeper_in = |state: &State| Some(state.additions.dormant.as_ref()?.keeper.id);
+        let mut known = self.restoring.keepers.borrow_mut();
+        known.retain(|cell, _| self.replicas.contains_key(cell));
+        let mut parents = self.replicas.values().filter(|it| !tree::children(&net.world, it.cell).is_empty());
+        parents.find_map(|replica| {
+            if let Some(state) = replica.state() {
+                return keeper_in(state).filter(is_away);
+            }
+            let (group, cell) = (&replica.group, replica.cell);
+            let is_stale = known.get(&cell).is_none_or(|(index, keeper)| {
+                *index != group.applied() && (*index == Index(0) || keeper.as_ref().is_some_and(is_away))
+            });
+            if is_stale && !group.is_halted() {
+                let out = &mut Applied::default();
+                let state = State::replay(env.game, &net.world, env.planted, group.checkpoint(), group.history(), out);
+                known.insert(cell, (group.applied(), state.as_ref().and_then(keeper_in)));
+            }
+            known.get(&cell)?.1.filter(is_away)
+        })
     }
 
     pub fn restoring_wake(&self) -> Time {

@@ -262,7 +262,7 @@ impl Peer {
             homestead: self.player.private().and_then(|private| self.env.game.homestead(private)),
             friends: self.friends.releases(net),
             on_backup: self.host.cells_on_backup() as u32,
-            births_wait: self.host.births_wait(net, self.backups.births_wait.as_ref()),
+            births_wait: self.host.births_wait(&self.env, self.backups.births_wait.as_ref()),
             backup_failure: self.backups.failure.clone(),
             knows_homestead: self.player.private().is_some(),
             home_is_full: !net

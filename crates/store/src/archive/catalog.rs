@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use peer::backup::Extent;
-use wire::{ChunkRef, World};
+use wire::{ChunkRef, Hash, World};
 
-use super::{Archive, Bulk, Dated, PRUNED};
+use super::{Archive, Bulk, Dated, Label, PRUNED};
 use crate::Chunks;
 use crate::error::{At, Error};
 
@@ -48,10 +48,13 @@ pub struct Choice {
 impl Catalog {
     /// Reads every manifest. It fails if a later release has written one, which could not be compared.
     pub fn of(dir: &Path) -> Result<Self, Error> {
+        Self::of_world(dir, |all| Label::read(dir).owner_among(all.iter().map(|it| it.world)))
+    }
+
+    pub(super) fn of_world(dir: &Path, owner: impl FnOnce(&[Listed]) -> Option<Hash>) -> Result<Self, Error> {
         let mut catalog = Self::default();
         for path in Archive::list(dir) {
             match Dated::read(&path).map(|it| it.manifest) {
-                Ok(it) if !Archive::is_of(dir, it.world.id()) => catalog.strays.push(path),
                 Ok(it) => {
                     let extent = Extent::of(&it.collection);
                     catalog.backups.push(Listed { path, extent, is_whole: it.is_whole, world: it.world, date: it.date })
@@ -62,6 +65,8 @@ impl Catalog {
                 Err(error) => return Err(error),
             }
         }
+        let owner = owner(&catalog.backups);
+        catalog.strays = catalog.backups.extract_if(.., |it| Some(it.world.id()) != owner).map(|it| it.path).collect();
         catalog.backups.sort_by_cached_key(|it| Reverse((it.extent.rank(), it.is_whole, it.date)));
         Ok(catalog)
     }
@@ -108,6 +113,7 @@ impl Choice {
                 passed_over.extend(catalog.damaged.iter().cloned().map(PassedOver::Damaged));
             }
         }
+        passed_over.extend(catalogs.iter().flat_map(|it| &it.strays).cloned().map(PassedOver::OtherWorld));
         Ok(Self { path: chosen.path.clone(), passed_over })
     }
 }
@@ -118,7 +124,7 @@ impl Archive {
     ///
     /// Returns those that stay only since no other has all of theirs.
     pub fn prune(&self, saved: &Path, keep: usize) -> Result<Vec<PathBuf>, Error> {
-        let Catalog { mut backups, damaged, strays } = Catalog::of(&self.dir)?;
+        let Catalog { mut backups, damaged, strays } = self.catalog()?;
         backups.sort_by_key(|it| it.path != saved);
         let (mut left, mut irreplaceable) = ([damaged, strays].concat(), Vec::new());
         let (mut sound, mut room) = (Vec::<&Listed>::new(), keep);

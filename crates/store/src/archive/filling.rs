@@ -10,7 +10,7 @@ use peer::backup::{Pieces, Shelf, Snapshot};
 use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, Hash, Index, Map};
 
 use super::dated::{MAGIC, read_piece};
-use super::{Archive, Bulk, Catalog, Dated, Manifest, PARTIAL, WHOLE};
+use super::{Archive, Bulk, Catalog, Dated, Manifest, PARTIAL, Unborn, WHOLE};
 use crate::backup::{HEADER, trailer_of};
 use crate::error::{At, Error};
 use crate::files;
@@ -25,6 +25,8 @@ pub struct Filling<'a> {
     archive: &'a Archive,
     catalog: &'a Catalog,
     earlier: Option<&'a Dated>,
+    /// Stands in for the cells that no earlier backup has.
+    pub unborn: Option<&'a Unborn<'a>>,
     bulk: Bulk,
     file: File,
     pieces: Vec<ChunkRef>,
@@ -57,7 +59,7 @@ impl Archive {
         };
         let writers = (0..WRITERS).map(start).collect::<io::Result<_>>().at(&self.dir)?;
         let (pieces, offsets, end) = (Vec::new(), Map::default(), HEADER as u64);
-        Ok(Filling { archive: self, catalog, earlier, bulk, file, pieces, offsets, end, writers })
+        Ok(Filling { archive: self, catalog, earlier, unborn: None, bulk, file, pieces, offsets, end, writers })
     }
 }
 
@@ -80,7 +82,7 @@ impl Filling<'_> {
         let mut paths =
             names.map(|it| dir.join(it).with_added_extension(if manifest.is_whole { WHOLE } else { PARTIAL }));
         let path = paths.find(|it| !it.exists()).expect("names do not run out");
-        let manifest = wire::encode(&(manifest, &self.pieces));
+        let (is_whole, manifest) = (manifest.is_whole, wire::encode(&(manifest, &self.pieces)));
         let mut finish = || {
             (0..=u8::MAX).try_for_each(|first| os::sync_dir(&self.bulk.dir(first)))?;
             os::sync_dir(&self.bulk.0)?;
@@ -91,7 +93,12 @@ impl Filling<'_> {
             os::sync_dir(dir)?;
             dir.parent().map_or(Ok(()), os::sync_dir)
         };
-        finish().at(dir).map(|()| path)
+        finish().at(dir)?;
+        for damaged in self.catalog.damaged.iter().filter(|it| is_whole && !Archive::is_pinned(it)) {
+            // Otherwise it only goes on being named.
+            let _ = os::rename(damaged, &Archive::set_aside_as(damaged));
+        }
+        Ok(path)
     }
 }
 
@@ -123,7 +130,15 @@ impl Shelf for Filling<'_> {
     }
 
     fn earlier_copies(&self, cell: CellId) -> Vec<Snapshot> {
-        self.earlier.map(|it| it.manifest.collection.copies_of(cell, it)).unwrap_or_default()
+        let copies = self.earlier.map(|it| it.manifest.collection.copies_of(cell, it)).unwrap_or_default();
+        if !copies.is_empty() {
+            return copies;
+        }
+        Vec::from_iter(self.unborn.and_then(|it| it.first_copy(cell)).map(|(copy, _)| copy))
+    }
+
+    fn spare_chunk(&self, cell: CellId, name: ChunkRef) -> Option<Bytes> {
+        self.unborn?.chunk(cell, name)
     }
 
     fn earlier_ends(&self, cell: CellId) -> Vec<Index> {

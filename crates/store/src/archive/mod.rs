@@ -17,10 +17,11 @@
 mod catalog;
 mod dated;
 mod filling;
+mod label;
 mod restoring;
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use wire::{Bytes, Hash, World};
@@ -28,7 +29,9 @@ use wire::{Bytes, Hash, World};
 pub use self::catalog::{Catalog, Choice, PassedOver};
 pub use self::dated::{Dated, Manifest};
 pub use self::filling::Filling;
-pub use self::restoring::{Cradle, Restoring};
+use self::label::Label;
+pub use self::restoring::{Cradle, Restoring, Unborn};
+use crate::backup::manifest_in;
 use crate::error::{At, Error};
 use crate::{CHUNKS_DIR, Chunks, files};
 
@@ -43,6 +46,7 @@ const PARTIAL: &str = "partial";
 /// Only one backup writes to it at a time.
 pub struct Archive {
     dir: PathBuf,
+    world: Hash,
     _lock: File,
 }
 
@@ -83,19 +87,14 @@ impl Archive {
     /// The archive in `dir`, and then that of each successor.
     pub fn generations(dir: &Path) -> impl Iterator<Item = PathBuf> {
         let all = std::iter::successors(Some(dir.to_owned()), |it| Some(it.join(SUCCESSOR_DIR)));
-        all.take_while(|it| it.join(LABEL_FILE).is_file())
-    }
-
-    /// Whether the label names that world, or was cut short before it could name another.
-    fn is_of(dir: &Path, world: Hash) -> bool {
-        fs::read_to_string(dir.join(LABEL_FILE)).is_ok_and(|label| world.to_string().starts_with(label.trim_end()))
+        all.take_while(|it| it.join(LABEL_FILE).is_file() || !Self::list(it).is_empty())
     }
 
     /// Where the backups of the `world` in a data `folder` go, given `dir`. A successor's go below its ancestors', on which it
     /// may still rest. A world that only has another's islands is no successor of it.
     pub fn place_of(dir: &Path, folder: &Path, world: &World) -> PathBuf {
         let all = Vec::from_iter(Self::generations(dir));
-        let place = |id: Hash| all.iter().find(|it| Self::is_of(it, id));
+        let place = |id: Hash| all.iter().find(|it| Label::read(it).admits(it, id));
         let mut ancestors = crate::ancestors::left_worlds(folder);
         ancestors.extend(world.ancestor.filter(|it| it.root.is_some()).map(|it| it.id));
         let below = || ancestors.into_iter().find_map(place).and(all.last()).map(|it| it.join(SUCCESSOR_DIR));
@@ -117,11 +116,16 @@ impl Archive {
         os::create_private_dir(dir).at(dir)?;
         let mut lock = os::open_private(&label).at(&label)?;
         lock.try_lock().map_err(|_| Error::ArchiveInUse(dir.to_owned()))?;
-        let (mut found, id) = (String::new(), world.id().to_string());
-        lock.read_to_string(&mut found).at(&label)?;
-        // A crash may have cut it short.
-        let rest = id.strip_prefix(found.trim_end()).ok_or_else(|| Error::OthersArchive(dir.to_owned()))?;
-        lock.write_all(rest.as_bytes()).and_then(|()| os::sync_backup(&lock)).at(&label)?;
+        let mut found = Label(Vec::new());
+        lock.read_to_end(&mut found.0).at(&label)?;
+        if !found.admits(dir, world.id()) {
+            return Err(Error::OthersArchive(dir.to_owned()));
+        }
+        if !found.names(world.id()) {
+            lock.set_len(0).and_then(|()| lock.rewind()).at(&label)?;
+            lock.write_all(world.id().to_string().as_bytes()).at(&label)?;
+        }
+        os::sync_backup(&lock).at(&label)?;
         let bulk = Bulk::of(dir);
         os::create_private_dir(&bulk.0).at(dir)?;
         (0..=u8::MAX).try_for_each(|first| Chunks::in_dir(bulk.dir(first)).recover()).at(dir)?;
@@ -131,7 +135,7 @@ impl Archive {
                 os::rename(&path, &path.with_extension("")).at(&path)?;
             }
         }
-        Ok(Self { dir: dir.to_owned(), _lock: lock })
+        Ok(Self { dir: dir.to_owned(), world: world.id(), _lock: lock })
     }
 
     /// The backups in an archive, the last name first. Only a [`Catalog`] knows which is the latest.
@@ -151,13 +155,20 @@ impl Archive {
     pub fn pin(backup: &Path) -> Result<PathBuf, Error> {
         let marker = backup.with_added_extension(KEPT);
         let words = "A successor world's cells are born from this backup. Delete this file once `status` there no longer names it.\n";
-        files::replace_in_backup(&marker, words.as_bytes()).at(&marker)?;
+        let hash = hash_of(backup).map(|it| format!("{it}\n")).unwrap_or_default();
+        files::replace_in_backup(&marker, format!("{words}{hash}").as_bytes()).at(&marker)?;
         marker.parent().map_or(Ok(()), os::sync_dir).at(&marker)?;
         Ok(marker)
     }
 
+    /// A pin has the backup's hash, so it also holds one that has been renamed in its folder.
     pub fn is_pinned(backup: &Path) -> bool {
+        let paths = backup.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten().flatten();
+        let is_left_behind =
+            |it: &PathBuf| it.extension().is_some_and(|it| it == KEPT) && !it.with_extension("").exists();
+        let mut pins = paths.map(|it| it.path()).filter(is_left_behind).filter_map(|it| fs::read_to_string(it).ok());
         backup.with_added_extension(KEPT).exists()
+            || pins.any(|pin| hash_of(backup).is_some_and(|hash| pin.contains(&hash.to_string())))
     }
 
     /// See [`Choice::of`].
@@ -165,15 +176,18 @@ impl Archive {
         Choice::of(path, None).map(|it| it.path)
     }
 
-    /// The backups that the next one follows. Those that are damaged are set aside, and listed under their new names.
+    /// The backups that the next one follows.
     pub fn catalog(&self) -> Result<Catalog, Error> {
-        let mut catalog = Catalog::of(&self.dir)?;
-        catalog.damaged.retain(|it| !Self::is_pinned(it));
-        for path in &mut catalog.damaged {
-            let aside = path.with_added_extension(files::DAMAGED);
-            os::rename(path, &aside).at(path)?;
-            *path = aside;
-        }
-        Ok(catalog)
+        Catalog::of_world(&self.dir, |_| Some(self.world))
     }
+
+    /// The name that a damaged backup gets once a whole one has followed it. Until then a restore must be told of it.
+    pub fn set_aside_as(backup: &Path) -> PathBuf {
+        backup.with_added_extension(files::DAMAGED)
+    }
+}
+
+/// The hash of all that a backup holds, which is not checked.
+fn hash_of(backup: &Path) -> Option<Hash> {
+    File::open(backup).and_then(|file| manifest_in(&file)).ok()?.map(|(.., hash)| hash)
 }

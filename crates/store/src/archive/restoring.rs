@@ -1,17 +1,18 @@
 //! The backup from which a successor's dormant cells are born, as its founder's folder knows it.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use game::Game;
-use peer::backup::Terms;
-use wire::{Bytes, ChunkRef, Hash};
+use peer::Key;
+use peer::backup::{Restoration, Snapshot, Terms};
+use peer::succession::{clocks_record, ticks_in};
+use wire::{Bytes, CellId, ChunkRef, Hash};
 
-use super::{Archive, Dated};
-use crate::backup::manifest_in;
+use super::{Archive, Dated, hash_of};
 use crate::error::{At, Error};
-use crate::{Chunks, Copies, RESTORING_FILE, files};
+use crate::{Chunks, Copies, RESTORING_FILE, SPARES_DIR, files};
 
 pub struct Restoring {
     pub path: PathBuf,
@@ -21,14 +22,26 @@ pub struct Restoring {
     pub given_up: BTreeSet<Hash>,
 }
 
-/// Where a dormant cell's chunks are: in the backup, or else in the founder's folder of the old world.
+/// Where a dormant cell's chunks are: in the backup, or else among the founder's spares, or in its folder of the old world.
 pub struct Cradle {
     pub backup: Dated,
     pub restoring: Restoring,
     spares: Vec<Chunks>,
 }
 
+/// The cells of a [`Cradle`] as they are before their births.
+pub struct Unborn<'a> {
+    cradle: &'a Cradle,
+    restoration: Restoration<'a, Dated>,
+    cells: BTreeSet<CellId>,
+}
+
 impl Restoring {
+    /// The chunks that the backup lacked at the founding, and another source had.
+    pub fn spares(folder: &Path) -> Chunks {
+        Chunks::in_dir(folder.join(SPARES_DIR))
+    }
+
     pub fn read(folder: &Path) -> Result<Option<Self>, Error> {
         let file = &folder.join(RESTORING_FILE);
         // Until format 20 it ended with the terms.
@@ -48,10 +61,7 @@ impl Restoring {
 
     /// It is known by its contents, under any name in the place to which it has `moved`, or else where it was.
     fn find(&self, moved: Option<&Path>) -> Option<PathBuf> {
-        let is_it = |path: &PathBuf| {
-            let found = File::open(path).and_then(|file| manifest_in(&file));
-            found.is_ok_and(|found| found.is_some_and(|(.., hash)| hash == self.hash))
-        };
+        let is_it = |path: &PathBuf| hash_of(path) == Some(self.hash);
         let within = |dir: &Path| Vec::from_iter(Archive::generations(dir).flat_map(|it| Archive::list(&it)));
         let named = moved.into_iter().flat_map(|it| if it.is_dir() { within(it) } else { vec![it.to_owned()] });
         named.chain([self.path.clone()]).chain(self.path.parent().into_iter().flat_map(within)).find(is_it)
@@ -65,8 +75,23 @@ impl Cradle {
         let path = restoring.find(moved).ok_or_else(|| Error::BackupIsAway(restoring.path.clone()))?;
         let backup = Dated::open(&path, game)?;
         let old = crate::kept_world(folder, backup.manifest.world.id());
-        let spares = old.iter().flat_map(|it| [Chunks::of(it), Copies::of(it).chunks()]).collect();
+        let old = old.iter().flat_map(|it| [Chunks::of(it), Copies::of(it).chunks()]);
+        let spares = old.chain([Restoring::spares(folder)]).collect();
         Ok(Some(Self { backup, restoring, spares }))
+    }
+
+    pub fn unborn(&self, game: &'static dyn Game) -> Unborn<'_> {
+        let backup = &self.backup;
+        let restoration = Restoration::of(game, backup.manifest.world, &backup.manifest.collection, backup);
+        Unborn { cradle: self, cells: restoration.leaves(), restoration }
+    }
+
+    /// The record by which the clocks of the `wanted` cells run on from the backup. No copy of a cell shows its time.
+    pub fn clocks(&self, wanted: impl Fn(CellId) -> bool) -> (Key, Bytes) {
+        let manifest = &self.backup.manifest;
+        let mut ticks = ticks_in(&manifest.own_records, manifest.date);
+        ticks.extend(manifest.collection.ticks());
+        clocks_record(manifest.date, ticks.into_iter().filter(|&(cell, _)| wanted(cell)))
     }
 
     pub fn ensure_it_is_there(&self) -> Result<(), Error> {
@@ -86,5 +111,18 @@ impl Cradle {
             return Ok(sound);
         }
         Err(Error::BackupIsAway(path))
+    }
+}
+
+impl Unborn<'_> {
+    /// See [`Restoration::first_copy`]. `None` if the backup has no such cell for a birth, or it cannot be read.
+    pub fn first_copy(&self, cell: CellId) -> Option<(Snapshot, Vec<(ChunkRef, Bytes)>)> {
+        self.cells.get(&cell)?;
+        game::guard::contain(Some(cell), || self.restoration.first_copy(cell, &self.cradle.restoring.terms))?.ok()
+    }
+
+    pub(super) fn chunk(&self, cell: CellId, name: ChunkRef) -> Option<Bytes> {
+        let in_entries = || self.first_copy(cell)?.1.into_iter().find(|it| it.0 == name).map(|it| it.1);
+        self.cradle.sound_chunk(name.hash).or_else(in_entries)
     }
 }

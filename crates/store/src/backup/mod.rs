@@ -32,7 +32,7 @@ const TRAILER: usize = 8 + 32;
 /// More than any system follows, so a ring of links fails when it is opened.
 const MAX_LINKS: usize = 100;
 /// How the names begin that a peer uses in its folder.
-const OWN_NAMES: [&str; 15] = [
+const OWN_NAMES: [&str; 16] = [
     KEY_FILE,
     PROFILE_FILE,
     LOG_FILE,
@@ -43,6 +43,7 @@ const OWN_NAMES: [&str; 15] = [
     crate::ANCESTORS_DIR,
     crate::LINEAGE_FILE,
     crate::RESTORING_FILE,
+    crate::SPARES_DIR,
     "anchor",
     "api",
     "config",

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use game::Game;
 use peer::Key;
-use peer::backup::{Restoration, Salvage, Snapshot};
+use peer::backup::{Salvage, Snapshot};
 use peer::succession::{Sharing, Witnessed};
 use wire::{Bytes, CellId, ChunkRef, DISK_VERSIONS, Hash, World};
 
@@ -141,18 +141,15 @@ impl Source {
     /// Those of the `wanted` cells that a successor's backup has, as they are before their births.
     pub fn of_dormant(game: &'static dyn Game, cradle: Cradle, wanted: &BTreeSet<CellId>) -> Self {
         let (Cradle { backup, restoring, .. }, mut snapshots, mut stored) = (&cradle, Vec::new(), BTreeMap::new());
-        let restoration = Restoration::of(game, backup.manifest.world, &backup.manifest.collection, backup);
-        for &cell in restoration.leaves().intersection(wanted) {
-            // One that cannot be read stays missing.
-            if let Some(Ok((copy, chunks))) =
-                game::guard::contain(Some(cell), || restoration.first_copy(cell, &restoring.terms))
-            {
-                snapshots.push(copy);
-                stored.extend(chunks.into_iter().map(|(name, contents)| (name.hash, contents)));
-            }
+        let unborn = cradle.unborn(game);
+        // One that cannot be read stays missing.
+        for (copy, chunks) in wanted.iter().filter_map(|&cell| unborn.first_copy(cell)) {
+            snapshots.push(copy);
+            stored.extend(chunks.into_iter().map(|(name, contents)| (name.hash, contents)));
         }
         let (path, world, given_up) = (backup.path.clone(), restoring.terms.world, restoring.given_up.clone());
         Self {
+            own_records: vec![cradle.clocks(|cell| wanted.contains(&cell))],
             lacking_chunks: Some(given_up),
             ..Self::of(&path, world, snapshots, Shelf::Cradle(cradle.into(), stored))
         }

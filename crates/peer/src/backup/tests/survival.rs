@@ -116,3 +116,21 @@ fn the_copies_that_are_still_needed_keep_a_fresh_cut_though_many_rounds_do_not_f
     let lags = lags_of_the_cut(20);
     assert!(lags.iter().filter(|&&it| it > 0).count() > 40 && lags.iter().all(|&it| it < 60), "{lags:?}");
 }
+
+/// A backup that fits, and long afterwards one friend's folder, which has the latest of half of the cells.
+#[test]
+#[should_panic(expected = "known issue U3: a successor of stale copies keeps")]
+fn a_successor_of_stale_copies_keeps_a_third_of_the_later_play_and_every_older_thing() {
+    let events = |new: &NewWorld| new.versions.values().map(|it| it.0).sum::<u64>();
+    let ids = |new: &NewWorld| BTreeSet::from_iter(things(new.cells.values()).into_iter().map(|(id, _)| id));
+    let (mut kept, mut played) = (0, 0);
+    for (seed, mut history, base) in histories(10, 1200) {
+        let copies = history.copies_since(&base, 0, true);
+        let latest = Vec::from_iter(history.cells.iter().map(|log| log.latest.clone()));
+        let [before, new, after] = [&base, &copies, &latest].map(|it| history.refound(it));
+        assert!((&ids(&before) & &ids(&after)).is_subset(&ids(&new)), "seed {seed} has lost an older thing");
+        kept += events(&new) - events(&before);
+        played += events(&after) - events(&before);
+    }
+    assert!(3 * kept >= played, "known issue U3: a successor of stale copies keeps {kept} of {played} later events");
+}
