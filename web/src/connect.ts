@@ -2,6 +2,7 @@
 
 import { Client, Sight } from "@driftmoor/client";
 import { sleeperEvenWhileHidden } from "./game/timer";
+import { inTab } from "./storage";
 import { askWhetherMovedOn, attend, openSocket, token } from "./tab";
 
 export { launcher, token } from "./tab";
@@ -33,11 +34,11 @@ export function connect(): Client {
 /** What this tab has seen under that name, and a function that must be given the client that has the sight. */
 export function recallSight(name: string): [Sight, (client: Client) => void] {
   // So that not even a reload shows an island as older than it has been seen.
-  const sight = new Sight(JSON.parse(sessionStorage.getItem(`seen ${name}`) ?? "[]"));
+  const sight = new Sight(JSON.parse(inTab.get(`seen ${name}`) ?? "[]"));
   // Unless the island was set back.
   let isNewEra = false;
   const seen = () => (isNewEra || sight.waiting === "set_back" ? [] : sight.positions());
-  addEventListener("pagehide", () => sessionStorage.setItem(`seen ${name}`, JSON.stringify(seen())));
+  addEventListener("pagehide", () => inTab.set(`seen ${name}`, JSON.stringify(seen())));
 
   // The ground and the neighbours that the page remembers may be of the history that was given up.
   const eras = new Map<number, number>();

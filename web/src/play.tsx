@@ -38,6 +38,7 @@ export async function play(client: Client, meanwhile: () => ComponentChild): Pro
     due = true;
   });
   setInterval(() => game.changed(), RENDER_AT_LEAST_EVERY_MS);
+  addEventListener("beforeunload", (event) => game.hasUnsavedWork && event.preventDefault());
   guardClicks(element("page"));
   listenToKeys(game);
   sound.listen(game);

@@ -6,23 +6,25 @@
  */
 
 import { openProven, type Socket } from "@driftmoor/client";
+import { inBrowser } from "./storage";
 
 // Taken out of the address bar, where a screenshot would show them, and kept for reloads and for the other page.
 const given = new URLSearchParams(location.hash.slice(1));
 if (given.has("token")) {
-  for (const name of ["token", "launcher"]) localStorage.setItem(name, given.get(name) ?? "");
-  history.replaceState(null, "", location.pathname);
+  for (const name of ["token", "launcher"]) inBrowser.set(name, given.get(name) ?? "");
+  if (!inBrowser.isLost) history.replaceState(null, "", location.pathname);
 }
 addEventListener("hashchange", () => location.reload());
 
-export const token = localStorage.getItem("token");
+export const token = inBrowser.get("token");
 /** The address of a local world's launcher. A peer that is run by hand has none. */
-export const launcher = localStorage.getItem("launcher") || null;
+export const launcher = inBrowser.get("launcher") || null;
 
 interface News {
   page: string;
   token: string;
   preferences: Record<string, string>;
+  is_rehearsal?: boolean;
 }
 
 let news: News | undefined;
@@ -41,6 +43,9 @@ export function openSocket(path = ""): Socket {
   const api = isForOneRun && !news ? "api/run" : "api";
   return openProven(`ws://${location.host}/${api}${path}?token=${news?.token ?? token}`);
 }
+
+/** Whether the world is a backup that is being tried out. */
+export const isRehearsal = (): boolean => news?.is_rehearsal ?? false;
 
 /** Whether the peer has left this tab's world for a successor, where this tab's tokens open nothing. */
 export let hasMovedOn = false;
@@ -75,7 +80,7 @@ export function attend(open = () => openSocket("/tab")): void {
 /** A link to one of the peer's pages. After a restart, those are at another origin than this tab. */
 export function linkTo(path: string): string {
   const page = new URL(news?.page ?? location.href);
-  if (!news || !isForOneRun || page.hash === `#token=${token}`) return path;
+  if (!news || !isForOneRun || page.hash === `#token=${token}`) return path + location.hash;
   return `${page.origin}${path}${page.hash}${launcher ? `&launcher=${launcher}` : ""}`;
 }
 

@@ -274,6 +274,9 @@ pub struct Hosted {
     /// The others.
     #[serde(default)]
     pub voters_down: Vec<PeerId>,
+    /// The learners that this peer takes to be down.
+    #[serde(default)]
+    pub learners_down: Vec<PeerId>,
     pub awake: bool,
 }
 

@@ -29,7 +29,9 @@ export function Group({ watch, status }: Props) {
   const awaited = status.waiting.find(({ cells }) => cells.includes(cell))?.absent ?? [];
   const toneOf = (peer: PeerId): Tone | "unknown" => {
     const state = survey?.peers.find(({ id }) => id === peer)?.state;
-    const isDown = awaited.some((it) => it.peer === peer) || status.hosted.some((it) => it.voters_down.includes(peer));
+    const isDown =
+      awaited.some((it) => it.peer === peer) ||
+      status.hosted.some((it) => it.voters_down.includes(peer) || it.learners_down.includes(peer));
     if (state ? state !== "up" : isDown) return "bad";
     if (!voters.includes(peer)) return "calm";
     // A peer watches only those with whom it shares a group.
@@ -79,14 +81,15 @@ export function Group({ watch, status }: Props) {
   );
 }
 
-function repair({ cell, role, voters, voters_up, learners }: Hosted): [Tone, string] | undefined {
+function repair({ cell, role, voters, voters_up, learners, learners_down }: Hosted): [Tone, string] | undefined {
   const down = voters.length - voters_up;
   if (role === "unconfirmed") return ["warn", `Cell ${cell}: restarted, and waiting for the others' word`];
   if (role === "learner") return ["calm", `Cell ${cell}: keeping a copy, without a vote`];
   if (health(voters_up, voters.length) === "bad")
     return ["bad", `Cell ${cell}: no majority, with ${down} of ${voters.length} away`];
-  if (learners.length) return ["calm", `Cell ${cell}: ${learners.length} more with a copy and no vote`];
   if (down) return ["warn", `Cell ${cell}: ${down} of ${voters.length} voters away`];
+  if (learners_down.length) return ["calm", `Cell ${cell}: ${learners_down.length} away, with no vote`];
+  if (learners.length) return ["calm", `Cell ${cell}: ${learners.length} more with a copy and no vote`];
 }
 
 function waitsFor(watch: Watch, { cells, cause, needed, absent, thaw }: Waiting): string {
@@ -105,13 +108,15 @@ function waitsFor(watch: Watch, { cells, cause, needed, absent, thaw }: Waiting)
 export function Repairs({ watch, status }: Props) {
   const copying = status.copying.map((cell): [Tone, string] => ["calm", `Cell ${cell}: copying its chunks`]);
   const repairs = [...copying, ...status.hosted.map(repair).filter((it) => it !== undefined)];
-  const frozen = repairs.filter(([tone]) => tone === "bad").length;
+  const count = (wanted: Tone) => repairs.filter(([tone]) => tone === wanted).length;
+  // A member may be without a vote for good, and that needs no repair.
+  const [underWay, frozen] = [copying.length + count("warn"), count("bad")];
   return (
     <section>
       <h2>
         Repairs <small>of the groups that this peer is in</small>
       </h2>
-      <Figures of={{ "under way": repairs.length - frozen, frozen, "recruits since you came": watch.recruited }} />
+      <Figures of={{ "under way": underWay, frozen, "recruits since you came": watch.recruited }} />
       <ul class="list">
         {status.waiting.map((waiting) => (
           <li class="bad">{waitsFor(watch, waiting)}</li>
@@ -170,14 +175,14 @@ export function Latency({ watch: { reads }, status }: Props) {
 
 export function Hosting({ status }: { status: Status }) {
   const { hosted } = status;
-  const tile = ({ cell, role, epoch, voters, voters_up, learners, awake }: Hosted) => (
+  const tile = ({ cell, role, epoch, voters, voters_up, learners, learners_down, awake }: Hosted) => (
     <Tile
       key={cell}
       cell={cell}
       tone={health(voters_up, voters.length)}
       members={[
         ...times<Tone>(voters.length, (index) => (index < voters_up ? "good" : "bad")),
-        ...learners.map((): Tone => "calm"),
+        ...learners.map((peer): Tone => (learners_down.includes(peer) ? "bad" : "calm")),
       ]}
       here={cell === status.cell}
       star={role === "coordinator"}

@@ -18,6 +18,7 @@ import {
   pick,
   recipeFor,
 } from "@driftmoor/client";
+import { hasMovedOn } from "../tab";
 import { designInfo, sentence } from "./names";
 
 /** Through an outage an action is retried for this long, and only then is it given up as unknown. */
@@ -30,6 +31,9 @@ const ONCE = ["accept", "cancel", "sail", "pick_up"];
 const MAX_PENDING = 24;
 const MAX_KEPT = MAX_PENDING + 8;
 const SHOWN_MS = { saved: 3000, undone: 8000, unknown: 20_000, news: 12_000 };
+
+/** It has never left this tab, so it cannot have been saved. */
+type Unsent = "unsent";
 
 export interface Attempt {
   key: number;
@@ -51,8 +55,8 @@ export class Attempts {
   onUndone = () => {};
   private count = 0;
   private last?: { asked: string; attempt: Attempt; isSaved: Promise<boolean> };
-  /** One for each action that is under way. */
-  private readonly retries = new Set<AbortController>();
+  /** One for each action that is under way, with its type. */
+  private readonly retries = new Map<AbortController, string>();
 
   constructor(
     private readonly client: Client,
@@ -61,12 +65,16 @@ export class Attempts {
   ) {
     client.on("event", ({ action }) => this.stopAwaiting((attempt) => action !== null && attempt.id === action));
     client.on("view", () => this.stopAwaiting((attempt) => attempt.state === "saved"));
-    client.on("change", () => this.whyBarred && this.retries.forEach((it) => it.abort()));
+    client.on("change", () => this.whyBarred && this.retries.forEach((_, it) => it.abort()));
   }
 
   awaited<Type extends Flat<Action>["type"]>(type: Type): Extract<Flat<Action>, { type: Type }>[] {
     const actions = this.all.filter((attempt) => attempt.awaited && attempt.action?.type === type);
     return actions.map(({ action }) => action as Extract<Flat<Action>, { type: Type }>);
+  }
+
+  get isSendingWords(): boolean {
+    return [...this.retries.values()].some((type) => TYPED.includes(type));
   }
 
   /** What is carried, and that no pending action has a claim on. */
@@ -97,24 +105,35 @@ export class Attempts {
     const began = performance.now();
     const outcome = await this.send(asked, (id) => void (attempt.id = id));
     const { cell, version } = this.client.sight.scene!;
-    attempt.awaited &&= isSaved(outcome) && outcome.saved.cell === cell && outcome.saved.version > version;
-    if (isSaved(outcome)) this.end(attempt, "saved", `${Math.round(performance.now() - began)} ms`);
+    const saved = outcome !== "unsent" && isSaved(outcome) && outcome.saved;
+    attempt.awaited &&= saved && saved.cell === cell && saved.version > version;
+    if (saved) this.end(attempt, "saved", `${Math.round(performance.now() - began)} ms`);
     else this.fail(attempt, outcome);
-    return isSaved(outcome);
+    return Boolean(saved);
   }
 
-  private async send(asked: Action, onId: (id: ActionId) => void): Promise<Outcome> {
-    if (this.whyBarred) return { refused: { why: "not_in_play" } };
+  private async send(asked: Action, onId: (id: ActionId) => void): Promise<Outcome | Unsent> {
+    if (this.whyBarred || this.whyStopped) return "unsent";
     if (this.retries.size >= MAX_PENDING) return { refused: { why: "overloaded" } };
     const [{ type }, scene, retry] = [flat(asked), this.client.sight.scene!, new AbortController()];
     // A click on this island must not be done to the next. In a sandbox one crossing may be asked for upon another.
     const anywhere = ["say", "craft", "rename", "sail", ...(scene.view.sandbox ? ["cross"] : [])];
     const cell = anywhere.includes(type) ? undefined : scene.cell;
     const patienceMs = TYPED.includes(type) ? Infinity : PATIENCE_MS;
-    this.retries.add(retry);
+    this.retries.set(retry, type);
+    // A client sends all that waits as soon as it is connected.
+    let isSent = this.client.connected;
+    const stopWatching = this.client.on("change", () => (isSent ||= this.client.connected));
     const outcome = await this.client.act(asked, { patienceMs, cell, onId, signal: retry.signal });
+    stopWatching();
     this.retries.delete(retry);
-    return outcome;
+    return outcome === "unknown" && !isSent ? "unsent" : outcome;
+  }
+
+  /** Why this tab will send nothing more. */
+  get whyStopped(): string | undefined {
+    if (hasMovedOn) return "this tab is in the old world";
+    if (this.client.trouble) return "this tab has stopped";
   }
 
   get whyBarred(): string | undefined {
@@ -153,8 +172,10 @@ export class Attempts {
     }, SHOWN_MS[state]);
   }
 
-  fail(attempt: Attempt, outcome: Outcome): void {
-    const { whyBarred } = this;
+  fail(attempt: Attempt, outcome: Outcome | Unsent): void {
+    const { whyBarred, whyStopped = "this tab had no connection" } = this;
+    if (outcome === "unsent")
+      return this.end(attempt, "undone", sentence(whyBarred ?? `not sent, since ${whyStopped}`));
     if (outcome !== "unknown") return this.end(attempt, "undone", sentence(whyBarred ?? explain(outcome)));
     const why = whyBarred ? `${whyBarred}. This may have been saved before that` : explain(outcome);
     this.end(attempt, "unknown", sentence(why));

@@ -16,6 +16,10 @@ export class Drafts {
     return this.all(field)[0]?.text ?? "";
   }
 
+  get hasWords(): boolean {
+    return [...this.texts.values()].flat().some(({ text }) => text.trim());
+  }
+
   set(field: string, text: string): void {
     const [draft, ...others] = this.all(field);
     this.texts.set(field, [{ ...draft, text }, ...others]);

@@ -70,6 +70,8 @@ export class Game {
   /** Rises whenever the logbook may have changed. */
   writings = 0;
   readonly drafts = new Drafts(() => this.changed());
+  /** Murals that are being painted, and have yet to be hung up. */
+  readonly sketches = new Map<CellId, Uint8Array>();
   readonly mail: Mail;
   readonly moderation: Moderation;
   readonly stalls: Stalls;
@@ -131,6 +133,11 @@ export class Game {
   get name(): string | null {
     const name = this.scene.view.avatars[this.me ?? -1]?.name ?? "";
     return name === `Drifter ${this.player.slice(0, 4)}` ? null : name;
+  }
+
+  /** Whether the player has written or painted anything that would end with this tab. */
+  get hasUnsavedWork(): boolean {
+    return this.drafts.hasWords || this.sketches.size > 0 || this.attempts.isSendingWords || this.mail.hasUnkeptLetters;
   }
 
   /** Whether this is a homestead that the player may change. */

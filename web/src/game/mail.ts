@@ -75,6 +75,10 @@ export class Mail {
     return { stage: outgoing?.stage ?? "saved", isKept: !outgoing || this.outbox.isKept(outgoing) };
   }
 
+  get hasUnkeptLetters(): boolean {
+    return this.outbox.all.some((it) => typed(it) && it.stage === "sending" && !this.outbox.isKept(it));
+  }
+
   /** A new friend counts as one letter, though they have only sent a card. */
   unread({ player, received, ids }: PenFriend): number {
     const read = this.idsRead(player);
@@ -109,7 +113,8 @@ export class Mail {
     this.told.set(friend.player, letter.home);
     const outgoing = this.outbox.add(friend, this.game.lastName || "A drifter", letter, same?.nonce);
     // The words come back once the form has emptied its field.
-    if (typed(outgoing) && this.game.attempts.whyBarred) queueMicrotask(() => this.refuse(outgoing));
+    const { attempts, client } = this.game;
+    if (typed(outgoing) && (attempts.whyBarred || client.trouble)) queueMicrotask(() => this.refuse(outgoing));
     else void this.send(outgoing);
   }
 
@@ -122,7 +127,7 @@ export class Mail {
   async forget(friend: PeerId): Promise<void> {
     const { attempts } = this.game;
     const attempt = attempts.persist(this.game.describe({ forget: { friend } }), "A mailbox");
-    const posted = await this.outbox.forget(friend, PATIENCE_MS);
+    const posted = attempts.whyStopped ? "unsent" : await this.outbox.forget(friend, PATIENCE_MS);
     if (posted !== "posted") return attempts.fail(attempt, posted);
     attempts.end(attempt, "saved");
     // Until the mailbox shows that they are gone, they must not be taken for somebody new.
@@ -136,6 +141,9 @@ export class Mail {
     const attempt = attempts.persist(this.game.describe({ letter: { name, letter } }), "A mailbox");
     const delivery = outgoing.stage === "sending" ? await this.outbox.advance(outgoing) : "posted";
     if (delivery === "unknown" && hasMovedOn) return attempts.end(attempt, "unknown", "Look for it in the successor.");
+    // It stays in the outbox. If its words came back too, they would be sent twice.
+    if (delivery === "unknown" && this.game.client.trouble)
+      return attempts.end(attempt, "unknown", "This tab has stopped. Friends shows what becomes of it.");
     if (delivery !== "posted") {
       this.giveBack(outgoing);
       return attempts.fail(attempt, delivery);
@@ -153,7 +161,7 @@ export class Mail {
     this.outbox.refuse(outgoing);
     this.giveBack(outgoing);
     const attempt = attempts.begin(this.game.describe({ letter: { name, letter } }));
-    attempts.fail(attempt, { refused: { why: "not_in_play" } });
+    attempts.fail(attempt, "unsent");
   }
 
   private giveBack(outgoing: Outgoing): void {

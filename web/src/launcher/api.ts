@@ -1,5 +1,7 @@
 /** The launcher's API, whose other end is `crates/node/src/launcher/api.rs`. */
 
+import { inBrowser } from "../storage";
+
 export interface Settings {
   title: string;
   "max-upload": string;
@@ -26,7 +28,7 @@ export interface World {
   is_unused: boolean;
   has_moved: boolean;
   is_rehearsal: boolean;
-  about: { world: string; is_founder: boolean; port: number } | null;
+  about: { world: string; is_founder: boolean; port: number; player: string | null } | null;
   hosting: {
     cells: number;
     peers: number;
@@ -52,6 +54,7 @@ export interface NewWorld {
     | "backup-as-newcomer"
     | "backup-anyway"
     | "rehearsal"
+    | "rehearsal-as-newcomer"
     | { invite: string }
     | { "invite-as-newcomer": string }
     | { follow: string }
@@ -85,7 +88,7 @@ export class NeedsConsent extends Error {}
 
 async function send(method: string, path: string, body?: BodyInit): Promise<Response> {
   const headers = {
-    authorization: `Bearer ${localStorage.getItem("launcher token")}`,
+    authorization: `Bearer ${inBrowser.get("launcher token")}`,
     "content-type": "application/json",
   };
   const response = await fetch(`/api/${path}`, { method, headers, body }).catch(() => null);
@@ -104,7 +107,7 @@ export async function enter(): Promise<void> {
   const ticket = new URLSearchParams(location.hash.slice(1)).get("ticket");
   history.replaceState(null, "", location.pathname);
   const token = ticket && (await post<string>("token", ticket).catch(() => null));
-  if (token) localStorage.setItem("launcher token", token);
+  if (token) inBrowser.set("launcher token", token);
 }
 
 export const list = async (): Promise<World[]> => (await send("GET", "worlds")).json();

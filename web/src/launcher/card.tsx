@@ -1,7 +1,7 @@
 /** One of the player's worlds, and all that can be done with it. */
 
 import type { ComponentChildren } from "preact";
-import { useRef, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 import { QrCode } from "../ui/qr-code";
 import * as api from "./api";
 import { JoinAfresh, WorldSettings } from "./forms";
@@ -16,16 +16,14 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
   const [shown, show] = useState<{ title: string; body: ComponentChildren } | "settings" | "moving" | "afresh" | null>(
     null,
   );
-  const game = useRef<Window | null>(null);
   const close = () => (show(null), void refresh());
   const act = (work: () => Promise<unknown>) => () => attempt(() => work().finally(refresh));
 
   async function play() {
     // A browser opens a tab only during the click, and the peer may have yet to start.
     // The tab has no name, by which another page could reach into it.
-    if (game.current?.closed !== false) game.current = window.open();
-    const tab = game.current;
-    tab?.focus();
+    // It is always a new one, since an earlier tab may hold words that it has yet to send.
+    const tab = window.open();
     const page = await api.play(number).catch((failure) => (tab?.close(), Promise.reject(failure)));
     (tab ?? window).location.href = page;
   }

@@ -3,6 +3,7 @@
 import { limits } from "@driftmoor/client";
 import type { ComponentChildren } from "preact";
 import { useContext, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { inBrowser } from "../storage";
 import * as api from "./api";
 import { Dialog, Failure, Field, TellLateFailure, titleOf, useWork } from "./parts";
 
@@ -68,14 +69,14 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
     if (!VISIBLE.test(name) || new TextEncoder().encode(name).length > limits.MAX_NAME) {
       throw new Error(`a name has 1 to ${limits.MAX_NAME} letters, and fewer if they are not plain ones`);
     }
-    localStorage.setItem("name", name);
+    inBrowser.set("name", name);
     const upload = async () => void (hasFile && (await api.upload(form.get("backup") as File)));
     await upload();
     const oldKey = async () => (await api.ask(Number(avatar), "key-for-successor")).out;
     const key = avatar === "key" ? String(form.get("key")) : Number(avatar) ? await oldKey() : null;
     const invite = String(form.get("invite"));
     const joining = avatar === "new" ? { "invite-as-newcomer": invite } : { invite };
-    const origin = way === "join" ? joining : avatar === "new" ? "backup-as-newcomer" : way;
+    const origin = way === "join" ? joining : hasFile && avatar === "new" ? (`${way}-as-newcomer` as const) : way;
     const file_name = (form.get("backup") as File | null)?.name;
     const settings = way === "rehearsal" ? { ...UNSET, title: "Rehearsal", "map-port": "never" } : settingsIn(form);
     const wanted: api.NewWorld = { origin, name, key, file_name, settings };
@@ -137,13 +138,13 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
         </Field>
       )}
       <Field label="Your name" hint="What others see you as.">
-        <input name="name" required maxLength={limits.MAX_NAME} defaultValue={localStorage.getItem("name") ?? ""} />
+        <input name="name" required defaultValue={inBrowser.get("name") ?? ""} />
       </Field>
       {way !== "found" && (
         <Field label="Avatar" hint="A successor knows you by your key in the old world.">
           <select value={avatar} onChange={({ currentTarget }) => setAvatar(currentTarget.value)}>
             <option value="">Mine, if I played that world here</option>
-            {way === "backup" && <option value="new">A new one</option>}
+            {hasFile && <option value="new">A new one</option>}
             {mayRejoin && <option value="new">A new one, for another player on this machine</option>}
             {worlds
               .filter((world) => way === "backup" || !world.has_moved)

@@ -5,7 +5,8 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { World } from "./api";
 
 export function titleOf({ settings, about, number }: World): string {
-  return settings.title || `World ${about?.world ?? number}`;
+  const title = settings.title || `World ${about?.world ?? number}`;
+  return about?.player ? `${title}, as ${about.player}` : title;
 }
 
 /** The program's messages begin in lower case and have no full stop, as on a command line. */
@@ -13,11 +14,27 @@ export function sentence(words: string): string {
   return words.replace(/^./, (first) => first.toUpperCase()).replace(/[^.!?]$/, "$&.");
 }
 
+/** What had the focus before the first of a run of dialogs. A browser gives it back only if a dialog is closed in place. */
+let opener: HTMLElement | undefined;
+
+const isAnyDialogOpen = () => document.querySelector("dialog[open]") !== null;
+
+function noteOpener(): void {
+  if (!isAnyDialogOpen() && document.activeElement !== document.body) opener = document.activeElement as HTMLElement;
+}
+
 /** Runs one piece of work at a time, and keeps why the last one failed. */
 export function useWork() {
   const [busy, setBusy] = useState(false);
   const [error, setError] = useState("");
+  // The button that began the work loses the focus while it is disabled.
+  const pressed = useRef<HTMLElement | null>(null);
+  useLayoutEffect(() => {
+    if (!busy && document.activeElement === document.body) pressed.current?.focus();
+  }, [busy]);
   async function attempt(work: () => Promise<unknown>) {
+    pressed.current = document.activeElement as HTMLElement;
+    noteOpener();
     setBusy(true);
     setError("");
     await work().catch((failure: Error) => setError(failure.message));
@@ -34,21 +51,17 @@ export function Failure({ words }: { words: string | null }) {
   ) : null;
 }
 
-/** What had the focus before the first of a run of dialogs. A browser gives it back only if a dialog is closed in place. */
-let opener: HTMLElement | undefined;
-
 /** Tells of a failure whose form has been closed meanwhile. */
 export const TellLateFailure = createContext<(words: string) => void>(() => {});
 
 export function Dialog({ title, close, children }: { title: string; close: () => void; children: ComponentChildren }) {
   const dialog = useRef<HTMLDialogElement>(null);
   useLayoutEffect(() => {
-    if (!document.querySelector("dialog[open]") && document.activeElement !== document.body)
-      opener = document.activeElement as HTMLElement;
+    noteOpener();
     dialog.current!.showModal();
     // A second press of the key that opened it must agree to nothing that has yet to be read.
     if (document.activeElement?.matches("button")) dialog.current!.querySelector("h2")!.focus();
-    return () => void setTimeout(() => document.querySelector("dialog[open]") || opener?.focus());
+    return () => void setTimeout(() => isAnyDialogOpen() || opener?.focus());
   }, []);
   return (
     <dialog ref={dialog} onClose={close} aria-label={title}>

@@ -1,4 +1,4 @@
-/** Keeps the keyboard's focus where the player can see it. */
+/** What the player can see, and keeping the keyboard's focus there. */
 
 const STOPS = ":is(button, input, select, a, [tabindex]):not(:disabled, [tabindex='-1'])";
 
@@ -22,4 +22,10 @@ export function steerTab(event: KeyboardEvent): void {
 function isOnScreen(element: Element): boolean {
   const { left, top, right, bottom } = element.getBoundingClientRect();
   return left >= 0 && top >= 0 && right <= innerWidth && bottom <= innerHeight;
+}
+
+/** Whether none of it is scrolled out of sight or covered, as its top and bottom edges show. */
+export function isInFullSight(element: Element): boolean {
+  const { left, top, right, bottom } = element.getBoundingClientRect();
+  return [top + 2, bottom - 2].every((y) => element.contains(document.elementFromPoint((left + right) / 2, y)));
 }

@@ -4,7 +4,7 @@ import { type CellId, type Letter, limits, type PeerId, type PenFriend } from "@
 import { useState } from "preact/hooks";
 import { homeOf, letterTo } from "../game/mail";
 import { nameOf } from "../game/people";
-import { hasMovedOn } from "../tab";
+import { hasMovedOn, isRehearsal } from "../tab";
 import { Icon, type Props, Twice, useDraft, Window } from "./parts";
 import { useSearch, Who } from "./people";
 import { portrait } from "./pictures";
@@ -20,6 +20,8 @@ function progress(game: Props["game"], letter: Letter): string {
   const { stage, isKept } = game.mail.progressOf(letter);
   if (hasMovedOn && stage !== "saved")
     return isKept ? "Your peer took this into the successor." : "Only in this tab. Send it again in the successor.";
+  if (game.client.trouble && stage !== "saved" && isKept)
+    return `${stage === "sending" ? "It may not have arrived." : "Delivered."} It is kept, and goes on when you reload the page.`;
   const [words, { whyBarred }] = [(isKept ? STAGES : UNKEPT)[stage], game.attempts];
   return words && whyBarred ? `${words} It waits until you are let in: ${whyBarred}.` : words;
 }
@@ -37,7 +39,15 @@ export function Friends({ game }: Props) {
   );
   const [listed, search] = useSearch(strangers);
   return (
-    <Window game={game} title="Friends" about="A letter finds them on any island, and waits while they are away.">
+    <Window
+      game={game}
+      title="Friends"
+      about={
+        isRehearsal()
+          ? "This is a rehearsal: no letter reaches anybody."
+          : "A letter finds them on any island, and waits while they are away."
+      }
+    >
       <ul class="people">
         {friends.map((it) => (
           <li key={it.player}>

@@ -1,7 +1,9 @@
 import { limits } from "@driftmoor/client";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { linkTo } from "../tab";
-import { fit, type Props, Window } from "./parts";
+import { limitTo } from "./limit";
+import { IS_VISITING } from "./notices";
+import { type Props, Window } from "./parts";
 import { portrait } from "./pictures";
 
 const CONTROLS = [
@@ -46,7 +48,7 @@ function NameForm({ game }: Props) {
           ref={input}
           aria-label="Your name"
           value={name}
-          onInput={({ currentTarget: input }) => setName((input.value = fit(input.value, limits.MAX_NAME)))}
+          onInput={({ currentTarget: input }) => (setName(input.value), limitTo(input, limits.MAX_NAME))}
         />
         <button class="primary" disabled={!name.trim() || game.attempts.awaited("rename").length > 0}>
           That is me
@@ -58,7 +60,11 @@ function NameForm({ game }: Props) {
 
 export function Help({ game }: Props) {
   return (
-    <Window game={game} title="Driftmoor" about="A world with no server. Its players host it, and you are one.">
+    <Window
+      game={game}
+      title="Driftmoor"
+      about={`A world with no server. Its players host it, and you are ${IS_VISITING ? "their visitor" : "one"}.`}
+    >
       <dl>
         {CONTROLS.map(([keys, does]) => (
           <>
@@ -76,19 +82,28 @@ export function Help({ game }: Props) {
         <p>
           What you do shows at once as <b>pending</b>. It is <b>saved</b> when most of the peers that host this island
           have it on disk, or else <b>undone</b>, with the reason. An island that may be behind turns grey and is marked{" "}
-          <b>stale</b>. The{" "}
-          <a href={linkTo("/atlas")} target="_blank">
-            atlas
-          </a>{" "}
-          shows the machinery.
+          <b>stale</b>.{" "}
+          {!IS_VISITING && (
+            <>
+              The{" "}
+              <a href={linkTo("/atlas")} target="_blank">
+                atlas
+              </a>{" "}
+              shows the machinery.
+            </>
+          )}
         </p>
         <button class="plain" onClick={() => game.open({ name: "name" })}>
           Change your name
         </button>
         <h3>Bring a friend</h3>
-        <button class="primary" onClick={() => game.open({ name: "invitations" })}>
-          Invite a friend
-        </button>
+        {IS_VISITING ? (
+          <p>A visitor cannot invite. Ask a player who has installed the game for a link.</p>
+        ) : (
+          <button class="primary" onClick={() => game.open({ name: "invitations" })}>
+            Invite a friend
+          </button>
+        )}
         <h3>Keep the peace</h3>
         <button class="plain" onClick={() => game.open({ name: "moderation" })}>
           {game.moderation.list?.may_ban ? "Moderate" : "Mute or report"}

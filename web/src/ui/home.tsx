@@ -4,7 +4,8 @@ import { type Homestead, isKeeper, isWild, limits } from "@driftmoor/client";
 import { useState } from "preact/hooks";
 import { islandName } from "../game/names";
 import { nameOf } from "../game/people";
-import { fit, type Props, Twice, Window } from "./parts";
+import { limitTo } from "./limit";
+import { type Props, Twice, Window } from "./parts";
 import { useSearch, Who } from "./people";
 import { portrait } from "./pictures";
 
@@ -78,7 +79,7 @@ function Title({ game, verb, initial }: Props & { verb: string; initial: string 
       <input
         aria-label="The island's name"
         value={title}
-        onInput={({ currentTarget: input }) => setTitle((input.value = fit(input.value, limits.MAX_NAME)))}
+        onInput={({ currentTarget: input }) => (setTitle(input.value), limitTo(input, limits.MAX_NAME))}
       />
       <button class="primary" disabled={!title.trim() || title.trim() === game.scene.view.homestead?.title}>
         {verb}

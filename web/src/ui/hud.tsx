@@ -17,7 +17,7 @@ import { Home } from "./home";
 import { Build, Craft } from "./making";
 import { WorldMap } from "./map";
 import { Moderation } from "./moderation";
-import { Banner, Outcomes } from "./notices";
+import { Banner, IS_VISITING, Outcomes } from "./notices";
 import type { Props } from "./parts";
 import { designPicture, itemPicture } from "./pictures";
 import { Satchel } from "./satchel";
@@ -63,9 +63,11 @@ export function Hud({ game }: Props) {
       <Ways game={game} />
       <Banner game={game} />
       <nav class="top-right">
-        <a class="glass wide" href={linkTo("/atlas")} target="_blank">
-          Atlas
-        </a>
+        {!IS_VISITING && (
+          <a class="glass wide" href={linkTo("/atlas")} target="_blank">
+            Atlas
+          </a>
+        )}
         <button
           class="glass"
           aria-label="Overview"
@@ -79,7 +81,7 @@ export function Hud({ game }: Props) {
           ♪
         </button>
         <button class="glass" onClick={() => game.open({ name: "help" })}>
-          Help<span class="wide"> &amp; invite</span>
+          Help{!IS_VISITING && <span class="wide"> &amp; invite</span>}
         </button>
       </nav>
       <Chat game={game} />

@@ -3,7 +3,7 @@
 import { type Client, refusals, stalenesses, type Wait } from "@driftmoor/client";
 import type { Game } from "../game/game";
 import { designInfo, sentence } from "../game/names";
-import { hasMovedOn } from "../tab";
+import { hasMovedOn, isRehearsal } from "../tab";
 import { AlarmNotice } from "./alarms";
 import { notAdmitted } from "./invitations";
 import { brushName } from "./ground";
@@ -11,7 +11,7 @@ import type { Props } from "./parts";
 import { awaited, useStatus } from "./status";
 import { SuccessorNotice } from "./successors";
 
-const IS_VISITING = document.body.classList.contains("visiting");
+export const IS_VISITING = document.body.classList.contains("visiting");
 const UNHEARD = "Too few of its hosts answer your door. This page carries on by itself when they do.";
 const NO_PEER = IS_VISITING
   ? "Your door is not answering. This page carries on by itself, through another door if there is one."
@@ -19,6 +19,13 @@ const NO_PEER = IS_VISITING
 const WAY_IN = "Each start has a new address: press Play in the launcher, or open the one that your peer printed.";
 const MOVED_ON =
   "Your peer has gone on to a successor world. Press Play in the launcher, or open the address that your peer printed.";
+
+let whyNoDoor = (): string | undefined => undefined;
+
+/** A visitor's page knows more than its client of why there is no connection. */
+export function explainAbsenceBy(why: typeof whyNoDoor): void {
+  whyNoDoor = why;
+}
 
 function waitingFor(why: Wait): string {
   if (why === "joining") return "Looking for your avatar among the islands…";
@@ -60,7 +67,7 @@ function notice(
   if (hasMovedOn) return { tone: "warning", title: "The old world", words: MOVED_ON };
   if (client.trouble)
     return { tone: "warning", title: "Stopped", words: `${sentence(client.trouble)} Reload the page.` };
-  if (!client.connected) return { tone: "warning", title: "Stale", words: NO_PEER };
+  if (!client.connected) return { tone: "warning", title: "Stale", words: whyNoDoor() ?? NO_PEER };
   if (friends && (scene.stale || waiting))
     return {
       tone: "warning",
@@ -110,6 +117,11 @@ export function Banner({ game }: Props) {
           )}
         </p>
       )}
+      {isRehearsal() && (
+        <p class="glass warning">
+          <strong>Rehearsal</strong> A copy of a backup, for you alone. Nothing here reaches the real world.
+        </p>
+      )}
       <SuccessorNotice status={status} />
       <AlarmNotice alarms={status?.alarms ?? []} />
     </div>
@@ -126,7 +138,7 @@ export function Outcomes({ game }: Props) {
         <li key={key} class={`glass ${state}`}>
           <i />
           <span>{words}</span>
-          {state !== "news" && <b>{state}</b>}
+          {state !== "news" && <b>{state === "saved" && isRehearsal() ? "only in this copy" : state}</b>}
           <small>{note}</small>
         </li>
       ))}

@@ -5,6 +5,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Game } from "../game/game";
 import { kindInfo, tally } from "../game/names";
+import { limitTo } from "./limit";
 import { itemPicture } from "./pictures";
 
 /** As long as the two halves of a double click may be apart, by most systems' default. */
@@ -80,9 +81,10 @@ export function Twice(props: { label: string; again: string; name?: string; disa
 export function useDraft({ drafts }: Game, field: string, bytes: number) {
   const [ref, [, redraw]] = [useRef<HTMLInputElement>(null), useState({})];
   const onInput = ({ currentTarget: input }: { currentTarget: HTMLInputElement }) => {
-    drafts.set(field, (input.value = fit(input.value, bytes)));
+    drafts.set(field, input.value);
     redraw({});
   };
+  useLayoutEffect(() => void (ref.current && limitTo(ref.current, bytes)), [drafts.get(field)]);
   /** Gives a form's `onSubmit`. The focus goes back to the field, so that what is typed next is not taken for commands. */
   const submit = (save: (text: string) => Promise<boolean>) => (event: SubmitEvent) => {
     event.preventDefault();
@@ -172,9 +174,4 @@ export function Price({ cost, items }: { cost: Cost; items: Item[] }) {
       {cost.any > 0 && part(items.length, cost.any, "anything ")}
     </span>
   );
-}
-
-/** One line of text, of at most `bytes`, which the rules count and an input does not. */
-export function fit(text: string, bytes: number): string {
-  return text.slice(0, new TextEncoder().encodeInto(text, new Uint8Array(bytes)).read);
 }

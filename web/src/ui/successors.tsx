@@ -11,6 +11,7 @@ const FATES: Record<AvatarFate, string> = {
   missing: "Your avatar is not there, so you would begin again.",
 };
 const FOLLOW = "To go on there, press Follow in the launcher, or run “driftmoor follow”.";
+const OWN = "You founded it, so play in the folder where you did.";
 const STAY = "Yours is the one that goes on, so its players are told to follow you.";
 const islands = (count: number) => (count === 1 ? "1 island" : `${count} islands`);
 
@@ -40,7 +41,8 @@ export function SuccessorNotice({ status }: { status: Status | undefined }) {
   );
   return successor ? (
     <p class="glass warning alarm">
-      <strong>A successor.</strong> {describe(successor)} {successor.obstacle ? STAY : FOLLOW}{" "}
+      <strong>A successor.</strong> {describe(successor)}{" "}
+      {successor.obstacle ? STAY : successor.founder === status?.peer ? OWN : FOLLOW}{" "}
       <button class="plain" onClick={() => setDismissed([...dismissed, successor.world])}>
         Later
       </button>

@@ -14,6 +14,7 @@ import {
 import { useRef, useState } from "preact/hooks";
 import { biomeInfo } from "../game/names";
 import { nameOf, withKey } from "../game/people";
+import { isInFullSight } from "./focus";
 import { kindsOf, type Props, Stacks, Window } from "./parts";
 import { useSearch, Who } from "./people";
 import { portrait } from "./pictures";
@@ -173,6 +174,12 @@ function Standing({ game, slot, figure, offer, goneAt }: Props & Row) {
   const [give, get] = mine ? [kindsOf(offer.give), offer.want] : [offer.want, kindsOf(offer.give)];
   const partner = game.scene.view.avatars[offer.to ?? -1];
   const to = !partner ? "anybody" : offer.to === game.me ? "you" : nameOf(partner);
+  const terms = useRef<HTMLDListElement>(null);
+  const answer = () => {
+    if (mine) void game.act({ cancel: { offer: offer.id } });
+    else if (isInFullSight(terms.current!)) void game.act({ accept: { from: slot, offer: offer.id } });
+    else terms.current!.scrollIntoView({ block: "center" });
+  };
   return (
     <article class={isGone ? "gone" : ""}>
       <img src={portrait(figure.player)} alt="" />
@@ -188,16 +195,19 @@ function Standing({ game, slot, figure, offer, goneAt }: Props & Row) {
           )}
         </small>
       </p>
-      <button
-        class={mine ? "plain" : "primary"}
-        disabled={isGone || pending || !able}
-        onClick={() => game.act(mine ? { cancel: { offer: offer.id } } : { accept: { from: slot, offer: offer.id } })}
-      >
-        {isGone ? "Gone" : pending ? "Pending…" : mine ? "Withdraw" : "Accept"}
+      <dl class="terms" ref={terms}>
+        <dt>You give</dt>
+        <dd>
+          <Stacks kinds={give} empty="nothing" />
+        </dd>
+        <dt>You get</dt>
+        <dd>
+          <Stacks kinds={get} empty="nothing" />
+        </dd>
+      </dl>
+      <button class={mine ? "plain" : "primary"} disabled={isGone || pending || !able} onClick={answer}>
+        {isGone ? "Gone" : pending ? "Pending…" : mine ? "Withdraw" : get.length ? "Accept" : "Give away"}
       </button>
-      <div class="terms">
-        give <Stacks kinds={give} empty="nothing" /> get <Stacks kinds={get} empty="nothing" />
-      </div>
     </article>
   );
 }

@@ -1,13 +1,13 @@
 /** What players leave on an island for those who come later: its logbook and its mural. */
 
 import { type Data, fromData, type Inscription, readPage, toData } from "@driftmoor/client";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { MURAL_HEIGHT, MURAL_WIDTH, paintMural, PALETTE } from "../art/mural";
 import { clamp } from "../art/pen";
 import { HEADINGS } from "../game/keys";
 import { designInfo, sentence } from "../game/names";
 import { shortKey } from "../game/people";
-import { type Props, useDraft, Window } from "./parts";
+import { type Props, Twice, useDraft, Window } from "./parts";
 import { Author } from "./people";
 
 /** The least time between two readings of the open page. */
@@ -94,49 +94,58 @@ export function Logbook({ game }: Props) {
 }
 
 export function Mural({ game }: Props) {
-  const [[strokes, setStrokes], [colour, dip], [brush, setBrush]] = [
-    useState<Uint8Array | null>(null),
-    useState(4),
-    useState({ x: 0, y: 0 }),
-  ];
+  const [{ sketches }, { cell }] = [game, game.scene];
+  const [[colour, dip], brush, [, redraw]] = [useState(4), useRef({ x: 0, y: 0 }), useState({})];
+  const sketch = (pixels: Uint8Array | null) => {
+    if (pixels) sketches.set(cell, pixels);
+    else sketches.delete(cell);
+    redraw({});
+  };
   const blank = () => new Uint8Array(MURAL_WIDTH * MURAL_HEIGHT);
   const current = () => {
     const pixels = blank();
-    pixels.set(fromData(game.scene.mural).subarray(0, pixels.length));
+    pixels.set(sketches.get(cell) ?? fromData(game.scene.mural).subarray(0, pixels.length));
     return pixels;
   };
-  const pixels = strokes ?? current();
-  const moveTo = (x: number, y: number, dab: boolean) => {
+  const moveTo = (x: number, y: number, dab: boolean, isNewStroke = false) => {
     const to = { x: clamp(Math.floor(x), 0, MURAL_WIDTH - 1), y: clamp(Math.floor(y), 0, MURAL_HEIGHT - 1) };
-    setBrush(to);
-    if (!dab) return;
+    const from = isNewStroke ? to : brush.current;
+    brush.current = to;
+    if (!dab) return redraw({});
     // A quick hand skips pixels between one event and the next.
-    const [painted, steps] = [pixels.slice(), Math.max(1, Math.abs(to.x - brush.x), Math.abs(to.y - brush.y))];
+    const [painted, steps] = [current(), Math.max(1, Math.abs(to.x - from.x), Math.abs(to.y - from.y))];
     for (let step = 1; step <= steps; step++) {
-      const along = (axis: "x" | "y") => Math.round(brush[axis] + ((to[axis] - brush[axis]) * step) / steps);
+      const along = (axis: "x" | "y") => Math.round(from[axis] + ((to[axis] - from[axis]) * step) / steps);
       painted[along("y") * MURAL_WIDTH + along("x")] = colour;
     }
-    setStrokes(painted);
+    sketch(painted);
   };
-  const point = ({ currentTarget, offsetX, offsetY, buttons }: PointerEvent) => {
+  const point = ({ currentTarget, offsetX, offsetY, buttons, type, isPrimary }: PointerEvent) => {
+    if (!isPrimary) return;
     const { clientWidth, clientHeight } = currentTarget as HTMLElement;
-    moveTo((offsetX / clientWidth) * MURAL_WIDTH, (offsetY / clientHeight) * MURAL_HEIGHT, buttons === 1);
+    const [x, y] = [(offsetX / clientWidth) * MURAL_WIDTH, (offsetY / clientHeight) * MURAL_HEIGHT];
+    moveTo(x, y, buttons === 1, type !== "pointermove");
   };
   const steer = (event: KeyboardEvent) => {
     const heading = HEADINGS[event.code];
     if (!heading && event.key !== " ") return;
     const along = (more: string, less: string) => Number(heading === more) - Number(heading === less);
-    moveTo(brush.x + along("east", "west"), brush.y + along("south", "north"), !heading || event.shiftKey);
+    const { x, y } = brush.current;
+    moveTo(x + along("east", "west"), y + along("south", "north"), !heading || event.shiftKey);
     event.preventDefault();
   };
   const hang = async () => {
+    const pixels = sketches.get(cell)!;
     const saved = await game.act({ paint: { data: toData(pixels) } });
-    if (saved && game.panel?.name === "mural") game.open(null);
+    // What was painted meanwhile is not in it.
+    if (!saved || sketches.get(cell) !== pixels) return;
+    sketch(null);
+    if (game.panel?.name === "mural" && game.scene.cell === cell) game.open(null);
   };
   const style = {
-    backgroundImage: `url(${paintMural(pixels, 1).toDataURL()})`,
-    "--x": brush.x,
-    "--y": brush.y,
+    backgroundImage: `url(${paintMural(current(), 1).toDataURL()})`,
+    "--x": brush.current.x,
+    "--y": brush.current.y,
     "--across": MURAL_WIDTH,
   };
   const { painter, homestead } = game.scene.view;
@@ -154,6 +163,7 @@ export function Mural({ game }: Props) {
         tabIndex={0}
         style={style}
         onPointerDown={point}
+        onPointerEnter={point}
         onPointerMove={point}
         onKeyDown={steer}
       />
@@ -168,12 +178,18 @@ export function Mural({ game }: Props) {
             />
           ))}
         </div>
-        <button class="plain" onClick={() => setStrokes(blank().fill(colour))}>
+        <button class="plain" onClick={() => sketch(blank().fill(colour))}>
           Fill
         </button>
-        <button class="primary" disabled={!strokes} onClick={hang}>
+        <button class="primary" disabled={!sketches.has(cell)} onClick={hang}>
           Hang it up
         </button>
+        <Twice
+          label="Discard"
+          again="All that you painted?"
+          disabled={!sketches.has(cell)}
+          onClick={() => sketch(null)}
+        />
       </aside>
     </Window>
   );

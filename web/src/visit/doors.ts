@@ -203,7 +203,7 @@ class Line implements Socket {
         ? `No door lets you in: ${refusal}.`
         : hasMovedOn
           ? "This world’s door now serves another, most likely its successor. Ask for a new link, and open it in this browser, which has your key."
-          : "No door of this world answers.";
+          : "No door of this world answers. If that lasts, it may have gone on in a successor: ask for a new link, and open it in this browser, which has your key.";
       // It may be back by the next round, and gets its head start then.
       if (passedOver) this.doors.learn(passedOver, []);
       this.doors.set(null, { message: `${message} This page keeps trying.`, isFinal: false });

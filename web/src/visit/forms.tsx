@@ -1,7 +1,9 @@
 /** All that only a visitor sees: the way in, whose door this is, and the key. */
 
+import { limits } from "@driftmoor/client";
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
+import { limitTo } from "../ui/limit";
 import type { Doors, Welcome } from "./doors";
 import { isKeySaved, isLost, read, write } from "./kept";
 import { Key } from "./key";
@@ -35,7 +37,14 @@ export function Entrance({ welcome, onName, onKey }: EntranceProps) {
         <KeyForm isGuarded={welcome.is_guarded} onKey={onKey} />
       ) : (
         <form class="entrance" onSubmit={submit}>
-          <input name="name" aria-label="Your name" placeholder="Your name" maxLength={24} required autoFocus />
+          <input
+            name="name"
+            aria-label="Your name"
+            placeholder="Your name"
+            onInput={({ currentTarget }) => limitTo(currentTarget, limits.MAX_NAME)}
+            required
+            autoFocus
+          />
           <button class="primary">Play</button>
         </form>
       )}
@@ -100,9 +109,11 @@ export function KeyPanel({ doors, onKey }: { doors: Doors; onKey: (key: Key) => 
         readOnly
         aria-label="Your key and link"
         value={sheet}
-        rows={5}
+        rows={9}
         onFocus={(event) => event.currentTarget.select()}
-        onCopy={saved}
+        onCopy={({ currentTarget: { selectionStart, selectionEnd } }) =>
+          sheet.slice(selectionStart, selectionEnd).includes(key.text) && saved()
+        }
       />
       <a
         class="primary"

@@ -7,7 +7,7 @@ import { sentence } from "../game/names";
 import { play } from "../play";
 import "../style/visit.css";
 import { attend } from "../tab";
-import { Splash } from "../ui/notices";
+import { explainAbsenceBy, Splash } from "../ui/notices";
 import { Doors, findNearest, reach, type Ticket, type Welcome } from "./doors";
 import { drawKey } from "./drawing";
 import { Entrance, KeyPanel, Notice } from "./forms";
@@ -108,6 +108,7 @@ async function visit(): Promise<void> {
       doors.set(null, { message: "you are now playing in another tab or on another device", isFinal: true });
   });
   void client.until().then(() => (isPlaying = true));
+  explainAbsenceBy(() => doors.trouble?.message);
   attend(openPreferences);
   await play(client, splash);
 }

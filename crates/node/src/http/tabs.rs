@@ -3,6 +3,7 @@
 //! `web/src/tab.ts` is the other end.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use store::Folder;
 use tokio::sync::watch;
 
 use super::preferences::{self, Preferences};
+use crate::succession::rehearsal::is_rehearsal;
 
 /// Over two thousand waiting letters of full length. A tab is told all preferences in one message, so there must be a limit.
 const MAX_PREFERENCES: usize = 4 << 20;
@@ -25,6 +27,7 @@ pub struct Tabs {
     /// The lasting one of the world that this folder has left, which an open tab may still hold.
     pub former_token: Option<String>,
     authority: String,
+    dir: PathBuf,
     preferences: watch::Sender<Preferences>,
     /// Those that are on the disk. Tabs are told of no others, since they take the news for a promise.
     saved: watch::Sender<Preferences>,
@@ -45,12 +48,14 @@ impl Tabs {
         if !saved.borrow().is_empty() {
             changes.mark_changed();
         }
+        let dir = folder.path().to_owned();
         tokio::spawn(keep_saved(folder, changes, saved.clone()));
         Self {
             lasting_token,
             run_token: format!("run-{}", client::proof::draw()),
             former_token: None,
             authority,
+            dir,
             preferences,
             saved,
             claims: Mutex::default(),
@@ -79,11 +84,17 @@ impl Tabs {
     /// For a caller that has proven either token.
     pub async fn talk(&self, mut socket: WebSocket) -> Option<()> {
         let (tab, mut changes) = (Arc::new(Tab), self.saved.subscribe());
+        let is_rehearsal = is_rehearsal(&self.dir);
         changes.mark_changed();
         loop {
             tokio::select! {
                 _ = changes.changed() => {
-                    let news = json!({ "page": self.page(), "token": self.lasting_token, "preferences": *changes.borrow() });
+                    let news = json!({
+                        "page": self.page(),
+                        "token": self.lasting_token,
+                        "preferences": *changes.borrow(),
+                        "is_rehearsal": is_rehearsal,
+                    });
                     socket.send(Message::text(news.to_string())).await.ok()?;
                 }
                 message = socket.recv() => {

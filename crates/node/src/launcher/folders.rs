@@ -5,7 +5,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use game::Game;
 use serde::{Deserialize, Serialize};
 use store::{Folder, Profile};
@@ -64,6 +64,25 @@ impl Folders {
         found.find(|number| player.is_none() || self.player(*number) == player)
     }
 
+    /// All that hold the same world as this one, with their players' names.
+    pub fn players_beside(&self, number: Number, game: &dyn Game) -> Vec<(Number, String)> {
+        let profile = |number| store::read_profile(&self.path(number), game).ok().flatten();
+        let world = profile(number).map(|it| it.world);
+        let name = |number| profile(number).filter(|it| Some(it.world) == world).map(|it| (number, it.name));
+        self.list().into_iter().filter_map(name).collect()
+    }
+
+    /// Of those that hold the same world as this one, the one that a player of this name means.
+    pub fn of_the_player(&self, number: Number, game: &dyn Game, name: &str) -> Result<Number> {
+        let all = self.players_beside(number, game);
+        let named = Vec::from_iter(all.iter().filter(|(_, theirs)| theirs.to_lowercase() == name.to_lowercase()));
+        match named[..] {
+            _ if all.len() <= 1 => Ok(number),
+            [(only, _)] => Ok(*only),
+            _ => bail!("this machine has {} avatars in that world. Choose yours under “Avatar”", all.len()),
+        }
+    }
+
     pub fn player(&self, number: Number) -> Option<PeerId> {
         Some(store::read_identity(&self.path(number)).ok()??.id())
     }
@@ -111,6 +130,10 @@ impl Settings {
         others.texts.extend(self.texts.into_iter().filter(|(name, text)| is_limit(name) || !text.trim().is_empty()));
         let title = if self.title.trim().is_empty() { others.title } else { self.title };
         Self { title, always_on: self.always_on || others.always_on, texts: others.texts }
+    }
+
+    pub fn without_title(self) -> Self {
+        Self { title: String::new(), ..self }
     }
 
     pub fn has(&self, setting: Setting) -> bool {

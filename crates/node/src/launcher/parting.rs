@@ -12,6 +12,7 @@ use super::folders::Number;
 use super::peers::becomes_free;
 use crate::Client;
 use crate::key;
+use crate::succession::rehearsal::is_rehearsal;
 
 /// The list is asked for every second or two, and a log that is longer has cells in it.
 const LONGEST_UNUSED_LOG: u64 = 3 << 20;
@@ -26,7 +27,8 @@ pub const NEEDS_ITS_KEY: &str = "this invite is for moving an avatar, and goes o
     “Avatar”, choose “One from another machine”, and paste the key that was shown with the invite";
 const STILL_MOVED: &str = "your avatar in this world has moved to another machine, and two machines with one key stall each \
     other. To bring it back, press “Move my avatar to another machine” in that machine's settings, and join here with \
-    what it shows. If you never played there, press “What if I did not move?” on this world's card";
+    what it shows. If you never played there, press “What if I did not move?” on this world's card. For another player on this \
+    machine, choose a new one under “Avatar”";
 
 /// What the other machine needs.
 #[derive(Serialize)]
@@ -72,7 +74,7 @@ impl Launcher {
     /// For a join that has led to nothing, or a rehearsal.
     pub async fn remove(&self, number: Number) -> Result<()> {
         let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
-        if super::successors::is_rehearsal(&dir) {
+        if is_rehearsal(&dir) {
             self.stop_for_good(number).await?;
             return Ok(std::fs::remove_dir_all(dir)?);
         }

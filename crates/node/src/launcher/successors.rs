@@ -19,13 +19,14 @@ use crate::reports::successors::describe;
 use crate::succession::founding::STILL_RUNS;
 use crate::succession::news;
 
-/// In the folder of a backup that is being tried out.
-pub const REHEARSAL_FILE: &str = "rehearsal";
-/// What such a folder is founded with. It calls nobody, and nobody can call it.
+/// What a backup that is being tried out is founded with. It calls nobody, and nobody can call it.
 pub const REHEARSAL_OPTIONS: [&str; 5] = ["--local", "--partial", "--listen=127.0.0.1:0", "--dht=off", "--lan=off"];
 
 pub const NO_KEY: &str = "this machine has no key for that world, and a backup holds none. Under “Avatar”, choose “One from \
     another machine” and paste your secret key to get your avatar back, or choose a new avatar";
+
+pub const OWN_SUCCESSOR: &str = "You founded it yourself, from another folder, and following brings none of its islands here. \
+    Play on that folder's card, or on that machine. If the folder is gone, join with an invite from a friend who plays there.";
 
 const NO_NEWS: &str = "It was made from copies, and no word has come of how old they were. Whatever has been played since is \
     not there: your later items, buildings and words, or even your avatar.";
@@ -63,15 +64,15 @@ pub(super) fn as_question(error: anyhow::Error) -> anyhow::Error {
     if error.to_string().contains(STILL_RUNS) { anyhow::anyhow!(WouldSucceed(words)) } else { error }
 }
 
-pub(super) fn is_rehearsal(dir: &Path) -> bool {
-    dir.join(REHEARSAL_FILE).exists()
-}
-
 impl Launcher {
-    /// The player's key in the world of the uploaded backup, if a folder here has it.
-    pub(super) fn key_for_upload(&self) -> Result<Option<(Number, Exported)>> {
-        let world = Source::open(&self.upload(), self.app.game)?.world;
-        Ok(self.folders.find(world, self.app.game, None).and_then(|number| {
+    /// The player's key in the world of the uploaded backup, if a folder here has it. `name` chooses among several.
+    pub(super) fn key_for_upload(&self, name: Option<&str>) -> Result<Option<(Number, Exported)>> {
+        let (game, world) = (self.app.game, Source::open(&self.upload(), self.app.game)?.world);
+        let mut found = self.folders.find(world, game, None);
+        if let Some((first, name)) = found.zip(name) {
+            found = Some(self.folders.of_the_player(first, game, name)?);
+        }
+        Ok(found.and_then(|number| {
             let old = self.folders.path(number);
             let identity = store::read_identity(&old).ok()??;
             Some((number, Exported { identity, luggage: Luggage::pack(&old, Some(world.seed)) }))

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use client::Address;
 use protocol::{Admission, Cause, Restored, Role, Status, Trouble};
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ use super::Launcher;
 use super::folders::{Number, Settings, Undo};
 use super::parting;
 use super::peers::{Life, becomes_free};
-use super::successors::{NO_KEY, REHEARSAL_FILE, REHEARSAL_OPTIONS, as_question, is_rehearsal};
+use super::successors::{NO_KEY, OWN_SUCCESSOR, REHEARSAL_OPTIONS, as_question};
 use crate::Client;
 use crate::backup::refound::losses_in;
 use crate::founder::VERDICT;
@@ -27,7 +27,9 @@ use crate::reports::silence::Silence;
 use crate::reports::status::{alarms, stalled};
 use crate::reports::{successors, updates, waiting};
 use crate::sockets;
+use crate::succession::rehearsal::{is_rehearsal, mark_as_rehearsal};
 use crate::words::reader::{Reader, Setting};
+use crate::words::text;
 
 /// The page asks again soon.
 const STATUS_WITHIN: Duration = Duration::from_secs(2);
@@ -56,6 +58,8 @@ struct About {
     world: String,
     is_founder: bool,
     port: u16,
+    /// Whose it is, if another player on this machine is in the same world.
+    player: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -116,6 +120,9 @@ enum Origin {
     BackupAnyway,
     /// The same backup, to try it out. Nobody is told.
     Rehearsal,
+    /// The same, for one who has no key for it.
+    #[serde(rename = "rehearsal-as-newcomer")]
+    RehearsalAsNewcomer,
 }
 
 impl Launcher {
@@ -129,10 +136,14 @@ impl Launcher {
         let trouble = (profile.as_ref().err().map(ToString::to_string))
             .or(settings.as_ref().err().map(|error| format!("{error:#}")))
             .or((life == Life::Failed).then(|| self.peers.last_words(number)));
+        let is_shared = self.folders.players_beside(number, self.app.game).len() > 1;
+        let player = self.folders.player(number);
         let about = profile.ok().flatten().map(|profile| About {
             world: format!("{:.8}", profile.world.id()),
-            is_founder: self.folders.player(number).is_some_and(|player| profile.world.is_founder(player)),
+            is_founder: player.is_some_and(|player| profile.world.is_founder(player)),
             port: profile.listen.port(),
+            player: (player.filter(|_| is_shared))
+                .map(|player| text::player(player, Some(profile.name.as_str()).filter(|name| !name.is_empty()))),
         });
         let hosting =
             if life == Life::Running { timeout(STATUS_WITHIN, self.hosting(number)).await.ok() } else { None };
@@ -183,7 +194,12 @@ impl Launcher {
             successors: status
                 .successors
                 .iter()
-                .map(|it| (it.world, successors::describe(it), it.is_rival, it.obstacle.is_none()))
+                .map(|it| match (successors::describe(it), it.obstacle.is_none()) {
+                    (words, true) if it.founder == status.peer => {
+                        (it.world, format!("{words} {OWN_SUCCESSOR}"), it.is_rival, false)
+                    }
+                    (words, can_follow) => (it.world, words, it.is_rival, can_follow),
+                })
                 .collect(),
         })
     }
@@ -193,24 +209,28 @@ impl Launcher {
     pub async fn add(&self, new: NewWorld) -> Result<Number> {
         let (_turn, game) = (self.turn.lock().await, self.app.game);
         let mut key = new.key.as_deref().map(str::parse::<Exported>).transpose()?;
-        let (mut command, name) = (self.peers.command(), format!("--name={}", new.name.trim()));
+        let (mut command, name) = (self.peers.command(), new.name.trim());
         match &new.origin {
             Origin::Found => _ = command.arg("new"),
             Origin::Invite(pasted) | Origin::Follow(pasted) | Origin::Afresh(pasted) => {
                 let invite: Invite = pasted.parse()?;
                 // Other users of the machine can read a command's arguments, but not its environment.
                 command.arg("join").env("DRIFTMOOR_INVITE", invite.to_string());
-                let player = key.as_ref().map(|key| key.identity.id());
+                let (given, is_move) = (key.as_ref().map(|key| key.identity.id()), parting::is_for_a_move(pasted));
+                let player = given.or(invite.maker().filter(|_| is_move));
                 let known = self.folders.find(invite.world, game, player);
-                let is_its_maker = player.or_else(|| self.folders.player(known?)) == invite.maker();
-                ensure!(is_its_maker || !parting::is_for_a_move(pasted), parting::NEEDS_ITS_KEY);
-                if let Some(number) = known.or_else(|| self.folders.ancestor_of(&invite.world, game, player)) {
+                let is_its_maker = given.or_else(|| self.folders.player(known?)) == invite.maker();
+                ensure!(is_its_maker || !is_move, parting::NEEDS_ITS_KEY);
+                if let Some(mut number) = known.or_else(|| self.folders.ancestor_of(&invite.world, game, player)) {
+                    if player.is_none() {
+                        number = self.folders.of_the_player(number, game, name)?;
+                    }
                     parting::check_way_back(&self.folders.path(number), pasted, key.is_some())?;
                     if known.is_none() && !matches!(new.origin, Origin::Follow(_)) {
                         bail!(self.cost_of_following(number, &invite.world).await);
                     }
                     if !matches!(new.origin, Origin::Afresh(_)) {
-                        return self.join_again(number, new.settings, key, command.arg(name)).await.map(|()| number);
+                        return self.join_again(number, new.settings, key, name, &mut command).await.map(|()| number);
                     }
                     self.set_aside(number).await?;
                 }
@@ -222,7 +242,8 @@ impl Launcher {
             Origin::BackupAsNewcomer => _ = command.args(["new", "--from"]).arg(self.upload()),
             Origin::Backup | Origin::BackupAnyway => {
                 command.args(["refound", "--from"]).arg(self.upload());
-                let (number, own) = self.key_for_upload()?.unzip();
+                // A key that is given says who the player is, whichever folder has the world.
+                let (number, own) = self.key_for_upload(key.is_none().then_some(name))?.unzip();
                 key = key.or(own);
                 ensure!(key.is_some(), NO_KEY);
                 if matches!(new.origin, Origin::BackupAnyway) {
@@ -231,13 +252,15 @@ impl Launcher {
                     self.refuse_to_succeed(number).await?;
                 }
             }
-            Origin::Rehearsal => {
+            Origin::Rehearsal | Origin::RehearsalAsNewcomer => {
                 command.args(["new", "--from"]).arg(self.upload()).args(REHEARSAL_OPTIONS);
-                key = key.or(self.key_for_upload()?.map(|(_, own)| own));
+                if key.is_none() && matches!(new.origin, Origin::Rehearsal) {
+                    key = Some(self.key_for_upload(Some(name))?.context(NO_KEY)?.1);
+                }
             }
         }
-        let is_rehearsal = matches!(new.origin, Origin::Rehearsal);
-        command.arg(name);
+        let is_rehearsal = matches!(new.origin, Origin::Rehearsal | Origin::RehearsalAsNewcomer);
+        command.arg(format!("--name={name}"));
         command.args(self.listen.filter(|_| !is_rehearsal).map(|addr| format!("--listen={addr}")));
 
         let number = self.folders.unused();
@@ -248,20 +271,27 @@ impl Launcher {
         }
         started.map_err(as_question)?;
         if is_rehearsal {
-            std::fs::write(self.folders.path(number).join(REHEARSAL_FILE), [])?;
+            mark_as_rehearsal(&self.folders.path(number))?;
         }
         Ok(number)
     }
 
-    /// What the form has left blank stays as it was.
+    /// What the form has left blank stays as it was. So do the card's title and name, unless this is surely its player.
     async fn join_again(
         &self,
         number: Number,
-        chosen: Settings,
+        mut chosen: Settings,
         key: Option<Exported>,
+        name: &str,
         command: &mut Command,
     ) -> Result<()> {
         let dir = self.folders.path(number);
+        let has_name = store::read_profile(&dir, self.app.game)?.is_some_and(|profile| profile.name == name);
+        if has_name || key.is_some() || parting::is_unused(&dir) {
+            command.arg(format!("--name={name}"));
+        } else {
+            chosen = chosen.without_title();
+        }
         let settings = chosen.or(Settings::read(&dir)?);
         let start = async {
             if let Some(key) = key {

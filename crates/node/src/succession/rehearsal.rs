@@ -14,6 +14,17 @@ use crate::port_mapping::MapPort;
 use crate::words::output::print;
 use crate::words::text::{Sheet, wrap};
 
+/// In the folder of a backup that is being tried out.
+const FILE: &str = "rehearsal";
+
+pub fn is_rehearsal(dir: &Path) -> bool {
+    dir.join(FILE).exists()
+}
+
+pub fn mark_as_rehearsal(dir: &Path) -> std::io::Result<()> {
+    std::fs::write(dir.join(FILE), [])
+}
+
 /// It only reads the key of `dir`, if that has one. `leave_with_input` is as in [`Options`].
 pub async fn rehearse(app: App, dir: &Path, from: &[PathBuf], leave_with_input: bool) -> Result<()> {
     let members = Members::New { local: true, sandbox: false, thaws: false, providers: None };
@@ -23,13 +34,24 @@ pub async fn rehearse(app: App, dir: &Path, from: &[PathBuf], leave_with_input: 
     let scratch = tempfile::Builder::new().prefix("driftmoor-rehearsal-").tempdir();
     let scratch = scratch.context("cannot make a folder for the rehearsal. Name a place for it with TMPDIR")?;
     let (folder, guard) = (scratch.path().join("world"), Some(scratch.path().join("guard")));
-    if let Some(identity) = store::read_identity(dir)? {
-        Folder::lock(&folder)?.save_identity(&identity)?;
+    let (identity, lock) = (store::read_identity(dir)?, Folder::lock(&folder)?);
+    if let Some(identity) = &identity {
+        lock.save_identity(identity)?;
     }
+    mark_as_rehearsal(lock.path())?;
+    drop(lock);
     let words = "This is a copy for you alone. Nobody is told of it, the real world is not touched, and it is deleted when you \
                  quit. To use other commands on it, add";
     let mut sheet = Sheet::default();
     sheet.section("Rehearsal", wrap(words).into_iter().chain([format!("--dir {}", folder.display())]));
+    if !identity.is_some_and(|it| refounding.knows(it.id())) {
+        let words = format!(
+            "You play as a newcomer, since {} has no key that played in this world. To see your own avatar, name the \
+             folder that has your key with --dir.",
+            dir.display()
+        );
+        sheet.section("Avatar", wrap(&words));
+    }
     print(&sheet.0);
     let options = Options {
         listen: Some((Ipv4Addr::LOCALHOST, 0).into()),

@@ -414,7 +414,11 @@ voters_up: number,
 /**
  * The others.
  */
-voters_down: Array<PeerId>, awake: boolean, };
+voters_down: Array<PeerId>,
+/**
+ * The learners that this peer takes to be down.
+ */
+learners_down: Array<PeerId>, awake: boolean, };
 
 export type Hours = "day" | "night";
 

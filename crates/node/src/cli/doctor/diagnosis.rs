@@ -377,6 +377,7 @@ mod tests {
             learners: Vec::new(),
             voters_up: 1,
             voters_down: Vec::new(),
+            learners_down: Vec::new(),
             awake: false,
         };
         Status { partners: 1, partners_down: 1, hosted: vec![hosted], ..status("198.51.100.4:7470") }

@@ -236,6 +236,8 @@ impl Replica {
     pub fn status(&self, env: &Env) -> Hosted {
         let peers =
             |voter| self.group.config().members.iter().filter(|m| m.voter == voter).map(|m| m.contact.id).collect();
+        let down =
+            |all: Vec<PeerId>| all.into_iter().filter(|&it| env.net.standing(it) == group::Standing::Down).collect();
         Hosted {
             cell: self.cell,
             role: match self.group.role() {
@@ -249,7 +251,8 @@ impl Replica {
             voters: peers(true),
             learners: peers(false),
             voters_up: self.group.voters_up(&Peers { net: &env.net, crowd: 0 }) as u32,
-            voters_down: peers(true).into_iter().filter(|&it| env.net.standing(it) == group::Standing::Down).collect(),
+            voters_down: down(peers(true)),
+            learners_down: down(peers(false)),
             awake: self.is_awake(),
         }
     }
