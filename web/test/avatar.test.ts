@@ -3,8 +3,9 @@
 import { existsSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { inFolder } from "@driftmoor/client/node";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { button } from "./browser";
+import { knownIssue } from "./known";
 import { Machine, twoFriends } from "./machine";
 
 async function more(machine: Machine, title: string, name: string): Promise<void> {
@@ -155,4 +156,31 @@ test("so it does to a machine that has the world already", async () => {
   await button(bo.page, "Join").click();
   await bo.page.getByRole("dialog", { name: "You are in this world already" }).waitFor();
   await expectTheLetter(bo);
+});
+
+knownIssue("1387, a letter that has been read is unread once the key has moved", async () => {
+  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+  const { player } = await ada.say("before");
+  const bo = await new Machine(3).start();
+  await bo.fill("Join a world", { Invite: await ada.invite("Skyhaven"), "Your name": "Bo" });
+  await bo.submit();
+  await bo.say("here");
+  const client = inFolder(bo.folder());
+  onTestFinished(() => client.close());
+  await expect.poll(() => client.post(player!, { letter: { name: "Bo", letter } })).toBe("posted");
+  const [game] = await Promise.all([ada.page.waitForEvent("popup"), ada.press("Skyhaven", "Play")]);
+  await button(game, "Friends").click();
+  await game.getByText(letter.text).waitFor();
+  await expect.poll(() => readFileSync(join(ada.folder(), "preferences.json"), "utf8")).toMatch(/"read [^"]*":"1"/);
+  await game.close();
+
+  const { key, invite } = await vi.waitUntil(() => ada.post("worlds/1/move", null), { timeout: 90_000, interval: 500 });
+  await laptop.post("worlds", {
+    origin: { invite },
+    name: "Ada",
+    key,
+    settings: { title: "Moved", "always-on": false },
+  });
+  const [next] = await Promise.all([laptop.page.waitForEvent("popup"), laptop.press("Moved", "Play")]);
+  expect(await next.getByTitle("Unread letters").innerText()).toBe("1");
 });

@@ -66,3 +66,13 @@ export async function satchel(page: Page): Promise<Record<string, number>> {
 export function staleMark(page: Page) {
   return page.locator("body.stale .banner", { hasText: "Stale" });
 }
+
+/** From the next load on, as in a browser that blocks all cookies. */
+export async function blockStorage(page: Page): Promise<void> {
+  await page.addInitScript(() => {
+    const get = () => {
+      throw new DOMException("Access is denied for this document.", "SecurityError");
+    };
+    for (const name of ["localStorage", "sessionStorage"]) Object.defineProperty(window, name, { get });
+  });
+}

@@ -14,7 +14,7 @@ export class LonePeer {
   readonly folder = join(this.root, "peer");
   process!: ChildProcess;
 
-  constructor() {
+  constructor(private readonly options: string[] = []) {
     onTestFinished(async () => {
       await this.stop("SIGKILL");
       rmSync(this.root, { recursive: true });
@@ -26,7 +26,7 @@ export class LonePeer {
     const command = existsSync(this.folder) ? "run" : "new --local --name Ada --listen 127.0.0.1:0";
     const marks = join(this.root, "marks");
     const options = ["--dir", this.folder, "--marks", marks, "--state", marks, "--map-port", "never"];
-    const peer = (this.process = spawn(built("driftmoor"), [...command.split(" "), ...options]));
+    const peer = (this.process = spawn(built("driftmoor"), [...command.split(" "), ...options, ...this.options]));
     return new Promise((resolve, reject) => {
       createInterface(peer.stdout).on("line", (line) => line.includes("Play:") && resolve(line.split(" ").at(-1)!));
       createInterface(peer.stderr).on("line", (line) => line.startsWith("error: ") && reject(new Error(line)));
@@ -37,7 +37,7 @@ export class LonePeer {
     if (this.process.kill(signal)) await once(this.process, "exit");
   }
 
-  ask(command: string): string {
-    return execFileSync(built("driftmoor"), [command, "--dir", this.folder], { encoding: "utf8" }).trim();
+  ask(...words: string[]): string {
+    return execFileSync(built("driftmoor"), [...words, "--dir", this.folder], { encoding: "utf8" }).trim();
   }
 }

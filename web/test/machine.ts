@@ -126,6 +126,14 @@ export class Machine {
     return { player: client.hello?.player, chat: view.chat.map((line) => line.text) };
   }
 
+  /** Files a card to that player in this one's mailbox, so that they are listed as a friend. */
+  async befriend(friend: string, name: string): Promise<void> {
+    const [client, letter] = [inFolder(this.folder()), { sent: 1, text: "", home: null, festival: null }];
+    await client.until();
+    await client.post(client.hello!.player, { keep_copy: { friend, name, letter } });
+    client.close();
+  }
+
   /** Asks what the page would. */
   async post(path: string, body: unknown) {
     const token = await this.page.evaluate(() => localStorage.getItem("launcher token"));
