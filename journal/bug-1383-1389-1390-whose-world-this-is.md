@@ -12,7 +12,7 @@ The card and the game now say that she founded it, and where to play. `driftmoor
 Such cards now carry the player's name and key. Among several folders the typed name chooses, and otherwise the form asks for the avatar. A folder's title and name change only if the name or the key shows that this is its player.
 The choice of a key for a backup had the same fault, and has the same fix.
 
-**1390.** Only the launcher knew that a folder was a rehearsal. The peer now tells its tabs, also under `driftmoor rehearse`. The page has a lasting banner, and calls nothing "saved".
+**1390.** Only the launcher knew that a folder was a rehearsal. The peer now tells its tabs, also under `driftmoor rehearse`. The page says so under the island's name, and calls nothing "saved".
 Without the key, the launcher asks for it or for a new avatar, and the command says that you play as a newcomer.
 
 **Cost.** The launcher's list reads every profile once for each card.

@@ -1,8 +1,9 @@
 /** The atlas of a local world. */
 
 import { inFolder, isSaved } from "@driftmoor/client/node";
-import { expect, onTestFinished, test, vi } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { button, launch, newPage } from "./browser";
+import { twoFriends } from "./machine";
 import { World } from "./world";
 
 test("it calls a homestead by its title, and can still break the world after a restart", async () => {
@@ -51,26 +52,14 @@ test("with no launcher to tell it, it shows who has died, and never calls all we
 });
 
 test("it draws a peer that died without a vote as dead, and counts no repair for it", async () => {
-  const [world, browser, faults] = [await World.start(2), await launch(), []];
-  const client = inFolder(world.folder(0));
-  await client.until();
-  const learner = async () =>
-    (await client.status()).hosted.find(({ cell }) => cell === client.scene!.cell)?.learners[0];
-  const id = await vi.waitUntil(learner, { timeout: 90_000 });
-  const [dead, alive] = id === client.hello!.player ? [0, 1] : [1, 0];
-  client.close();
-  onTestFinished(async () => {
-    world.signal([dead], "SIGCONT");
-    await browser.close();
-    await world.stop();
-  });
-  const page = await newPage(browser, faults, { width: 1280, height: 1000 });
-  await page.goto(world.page(alive).replace("/#", "/atlas#"));
+  const [ada, bo] = await twoFriends();
+  const [{ page }, address] = [ada, await ada.post("worlds/1/play", null)];
+  const figure = (name: string) => page.locator(".figures div", { hasText: name }).locator("dd").innerText();
+  await page.goto(address.replace("/#", "/atlas#"));
   await page.locator(".ring g.calm").waitFor();
-  world.signal([dead], "SIGSTOP");
-  await page.getByText("partners up").locator("..").getByText("0/1").waitFor();
+  bo.crashPeer();
+  await expect.poll(() => figure("partners up")).toMatch(/^0\//);
   expect(await page.locator(".ring g.calm").count()).toBe(0);
-  await expect.poll(() => page.getByText("under way").locator("..").innerText()).toMatch(/\b0\b/);
-  if (process.env.SCREENS) await page.screenshot({ path: `${process.env.SCREENS}/atlas-dead-learner.png` });
-  expect(faults).toEqual([]);
+  expect(await figure("under way")).toBe("0");
+  await ada.screenshot("atlas-dead-learner");
 });

@@ -79,7 +79,7 @@ test("a rehearsal asks for the key that it lacks, and its page says that nothing
   await laptop.submit();
 
   const game = await openGame(laptop, "Rehearsal");
-  await game.locator(".banner", { hasText: "Nothing here reaches the real world" }).waitFor();
+  await game.locator(".place", { hasText: "Nothing here reaches the real world" }).waitFor();
   await button(game, "Friends").click();
   await game.getByText("no letter reaches anybody").waitFor();
   await game.keyboard.press("Escape");

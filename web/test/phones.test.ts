@@ -119,7 +119,7 @@ test("a mural in progress outlasts Escape and another window", async () => {
   await page.keyboard.press("Escape");
   await page.locator(".easel").waitFor({ state: "detached" });
   await click("Craft");
-  await page.getByRole("dialog", { name: "Craft" }).waitFor();
+  await page.locator(".window.craft").waitFor();
   await click("Paint");
   expect(await button(page, "Hang it up").isEnabled()).toBe(true);
   expect(await hang()).toEqual([0]);

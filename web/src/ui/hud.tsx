@@ -6,7 +6,7 @@ import { TOOLS } from "../game/keys";
 import { biomeInfo, hourName, span } from "../game/names";
 import { nameOf, shortKey } from "../game/people";
 import { sound } from "../game/sound";
-import { linkTo } from "../tab";
+import { isRehearsal, linkTo } from "../tab";
 import { Building } from "./building";
 import { Chat } from "./chat";
 import { Friends } from "./friends";
@@ -103,6 +103,7 @@ function Place({ game }: Props) {
         {view.homestead ? `${nameOf(game.asNamedNow(view.homestead.owner))}'s` : biomeInfo(view.biome).name} · cell{" "}
         {cell} · {view.present} here · {hourName(game.tick)}
       </p>
+      {isRehearsal() && <p class="rehearsal">Rehearsal: a copy of a backup. Nothing here reaches the real world.</p>}
       {festival && (
         <p class="festival">
           <bdi>{festival.host}</bdi>'s festival{festival.player && ` (${shortKey(festival.player)})`}, for{" "}

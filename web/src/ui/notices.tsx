@@ -117,11 +117,6 @@ export function Banner({ game }: Props) {
           )}
         </p>
       )}
-      {isRehearsal() && (
-        <p class="glass warning">
-          <strong>Rehearsal</strong> A copy of a backup, for you alone. Nothing here reaches the real world.
-        </p>
-      )}
       <SuccessorNotice status={status} />
       <AlarmNotice alarms={status?.alarms ?? []} />
     </div>
