@@ -1,6 +1,7 @@
 /** What the browser keeps for a visitor. It belongs to the origin of the door that served the page, whichever door is in use. */
 
 import type { Socket } from "@driftmoor/client";
+import { inBrowser } from "../storage";
 import type { Ticket } from "./doors";
 import { Key } from "./key";
 
@@ -12,26 +13,18 @@ interface Kept {
   preferences: Record<string, string>;
 }
 
-/** For a browser that refuses to store anything. */
-const inMemory = new Map<string, string>();
-
-export const isLost = (): boolean => inMemory.size > 0;
+export const isLost = (): boolean => inBrowser.isLost;
 
 export function read<Name extends keyof Kept>(name: Name): Kept[Name] | null {
   try {
-    return JSON.parse(inMemory.get(name) ?? localStorage.getItem(`visit ${name}`) ?? "null");
+    return JSON.parse(inBrowser.get(`visit ${name}`) ?? "null");
   } catch {
     return null;
   }
 }
 
 export function write<Name extends keyof Kept>(name: Name, value: Kept[Name]): void {
-  try {
-    localStorage.setItem(`visit ${name}`, JSON.stringify(value));
-    inMemory.delete(name);
-  } catch {
-    inMemory.set(name, JSON.stringify(value));
-  }
+  inBrowser.set(`visit ${name}`, JSON.stringify(value));
 }
 
 export function keptKey(): Key | null {
