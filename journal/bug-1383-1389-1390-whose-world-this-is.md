@@ -13,7 +13,7 @@ Such cards now carry the player's name and key. Among several folders the typed 
 The choice of a key for a backup had the same fault, and has the same fix.
 
 **1390.** Only the launcher knew that a folder was a rehearsal. The peer now tells its tabs, also under `driftmoor rehearse`. The page says so under the island's name, and calls nothing "saved".
-Without the key, the launcher asks for it or for a new avatar, and the command says that you play as a newcomer.
+Without the key, the launcher asks for it or for a new avatar. The command already said that you play as a newcomer.
 
 **Cost.** The launcher's list reads every profile once for each card.
 

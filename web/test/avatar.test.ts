@@ -158,7 +158,7 @@ test("so it does to a machine that has the world already", async () => {
   await expectTheLetter(bo);
 });
 
-knownIssue("1387, a letter that has been read is unread once the key has moved", async () => {
+knownIssue("a letter that has been read is unread once the key has moved", async () => {
   const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
   const { player } = await ada.say("before");
   const bo = await new Machine(3).start();

@@ -34,9 +34,9 @@ pub async fn rehearse(app: App, dir: &Path, from: &[PathBuf], leave_with_input: 
     let scratch = tempfile::Builder::new().prefix("driftmoor-rehearsal-").tempdir();
     let scratch = scratch.context("cannot make a folder for the rehearsal. Name a place for it with TMPDIR")?;
     let (folder, guard) = (scratch.path().join("world"), Some(scratch.path().join("guard")));
-    let (identity, lock) = (store::read_identity(dir)?, Folder::lock(&folder)?);
-    if let Some(identity) = &identity {
-        lock.save_identity(identity)?;
+    let lock = Folder::lock(&folder)?;
+    if let Some(identity) = store::read_identity(dir)? {
+        lock.save_identity(&identity)?;
     }
     mark_as_rehearsal(lock.path())?;
     drop(lock);
@@ -44,14 +44,6 @@ pub async fn rehearse(app: App, dir: &Path, from: &[PathBuf], leave_with_input: 
                  quit. To use other commands on it, add";
     let mut sheet = Sheet::default();
     sheet.section("Rehearsal", wrap(words).into_iter().chain([format!("--dir {}", folder.display())]));
-    if !identity.is_some_and(|it| refounding.knows(it.id())) {
-        let words = format!(
-            "You play as a newcomer, since {} has no key that played in this world. To see your own avatar, name the \
-             folder that has your key with --dir.",
-            dir.display()
-        );
-        sheet.section("Avatar", wrap(&words));
-    }
     print(&sheet.0);
     let options = Options {
         listen: Some((Ipv4Addr::LOCALHOST, 0).into()),
