@@ -115,10 +115,12 @@ impl Folder {
         self.save(FOUNDING_FILE, &files::redundant(profile))
     }
 
-    /// Removes the log of a founding that was never finished. Nothing in it has been acknowledged.
+    /// Removes the cells of a founding that was never finished. Nothing in them has been acknowledged.
     pub fn clear_unfinished_founding(&self) -> Result<(), Error> {
         if self.path.join(FOUNDING_FILE).exists() && !self.path.join(PROFILE_FILE).exists() {
-            for path in [LOG_FILE, FOUNDING_FILE].map(|name| self.path.join(name)) {
+            let copies = self.path.join(COPIES_DIR);
+            files::if_found(fs::remove_dir_all(&copies)).at(&copies)?;
+            for path in [LOG_FILE, crate::RESTORING_FILE, FOUNDING_FILE].map(|name| self.path.join(name)) {
                 files::if_found(fs::remove_file(&path)).and_then(|_| files::sync_dir(&self.path)).at(&path)?;
             }
         }
@@ -205,6 +207,19 @@ mod tests {
                 assert_eq!(read_profile(dir.path(), &rules::Driftmoor).unwrap().as_ref(), Some(&profile));
             }
         }
+    }
+
+    #[test]
+    fn a_founding_that_was_killed_leaves_nothing_that_stands_in_the_way_of_the_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(dir.path()).unwrap();
+        fs::create_dir(dir.path().join(COPIES_DIR)).unwrap();
+        for name in [FOUNDING_FILE, LOG_FILE, crate::RESTORING_FILE, "copies/0"] {
+            fs::write(dir.path().join(name), "").unwrap();
+        }
+        folder.clear_unfinished_founding().unwrap();
+        assert_eq!(left_of_a_world(dir.path()), None);
+        assert!(!dir.path().join(crate::RESTORING_FILE).exists());
     }
 
     #[test]

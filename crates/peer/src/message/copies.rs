@@ -44,6 +44,10 @@ pub(crate) enum CopyTalk {
     Clocks {
         serial: Tag,
     },
+    /// Does the world run for you? Unless it seems not to, this is answered with `Collected`.
+    SignOfLife {
+        serial: Tag,
+    },
     /// What is in this stretch of your log?
     Digest {
         serial: Tag,
