@@ -12,6 +12,7 @@ mod friend;
 pub mod offer;
 mod progress;
 pub mod refound;
+pub mod rehearsal_mark;
 pub mod restoring;
 mod running;
 mod save;

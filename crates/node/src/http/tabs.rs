@@ -13,7 +13,7 @@ use store::Folder;
 use tokio::sync::watch;
 
 use super::preferences::{self, Preferences};
-use crate::succession::rehearsal::is_rehearsal;
+use crate::backup::rehearsal_mark::is_rehearsal;
 
 /// Over two thousand waiting letters of full length. A tab is told all preferences in one message, so there must be a limit.
 const MAX_PREFERENCES: usize = 4 << 20;

@@ -11,8 +11,8 @@ use super::Launcher;
 use super::folders::Number;
 use super::peers::becomes_free;
 use crate::Client;
+use crate::backup::rehearsal_mark::is_rehearsal;
 use crate::key;
-use crate::succession::rehearsal::is_rehearsal;
 
 /// The list is asked for every second or two, and a log that is longer has cells in it.
 const LONGEST_UNUSED_LOG: u64 = 3 << 20;

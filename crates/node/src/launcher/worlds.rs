@@ -20,6 +20,7 @@ use super::peers::{Life, becomes_free};
 use super::successors::{NO_KEY, OWN_SUCCESSOR, REHEARSAL_OPTIONS, as_question};
 use crate::Client;
 use crate::backup::refound::losses_in;
+use crate::backup::rehearsal_mark::{is_rehearsal, mark_as_rehearsal};
 use crate::founder::VERDICT;
 use crate::key::Exported;
 use crate::picked_ports::PickedPorts;
@@ -27,7 +28,6 @@ use crate::reports::silence::Silence;
 use crate::reports::status::{alarms, backup_troubles, stalled};
 use crate::reports::{successors, updates, waiting};
 use crate::sockets;
-use crate::succession::rehearsal::{is_rehearsal, mark_as_rehearsal};
 use crate::words::reader::{Reader, Setting};
 use crate::words::text;
 

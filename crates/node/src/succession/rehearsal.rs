@@ -8,23 +8,13 @@ use store::Folder;
 
 use crate::App;
 use crate::backup::refound::{Leeway, Members, Refounding};
+use crate::backup::rehearsal_mark::mark_as_rehearsal;
 use crate::backup::sources::Sources;
 use crate::host::{Hosting, Start};
 use crate::options::{Options, Switch};
 use crate::port_mapping::MapPort;
 use crate::words::output::print;
 use crate::words::text::{Sheet, wrap};
-
-/// In the folder of a backup that is being tried out.
-const FILE: &str = "rehearsal";
-
-pub fn is_rehearsal(dir: &Path) -> bool {
-    dir.join(FILE).exists()
-}
-
-pub fn mark_as_rehearsal(dir: &Path) -> std::io::Result<()> {
-    std::fs::write(dir.join(FILE), [])
-}
 
 /// It only reads the key of `dir`, if that has one. `leave_with_input` is as in [`Options`].
 pub async fn rehearse(app: App, dir: &Path, from: &[PathBuf], leave_with_input: bool) -> Result<()> {
