@@ -14,7 +14,7 @@
 //! | `backup`                                      | copies of cells, and a new world made of them                    |
 //! | `figures`                                     | what peers say of themselves, in a form that adds up             |
 //! | `message`                                     | what peers say to each other, in a file for each protocol        |
-//! | `net`, `disk`, `routes`, `chunks` and `feed`  | what all parts share, which they are given as one `env`          |
+//! | `net`, `disk`, `serials`, `routes`, `chunks`, `feed` | what all parts share, which they are given as one `env`          |
 //! | `coordinator`                                 | requests into commands, and those into answers and events        |
 //! | `player`                                      | finding the avatar, retries, and what a client may be shown      |
 //! | `host`                                        | replicas: membership, leadership, storage, recovery and thaws    |
@@ -59,6 +59,7 @@ mod peer;
 pub mod placement;
 mod player;
 mod routes;
+mod serials;
 mod sizes;
 pub mod stored;
 pub mod succession;
@@ -72,6 +73,6 @@ pub use io::{
 pub use link::{DoorCall, MAX_DATAGRAM, Usage};
 pub use message::respell;
 pub use peer::trace::{ActionKey, Gist};
-pub use peer::visitor::{visitors_memory, visitors_records};
+pub use peer::visitor::{Visit, visitors_memory, visitors_records};
 pub use peer::{Peer, hostile};
 pub use sizes::{LARGE_WORLD, SMALL_WORLD};

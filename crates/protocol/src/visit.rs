@@ -1,11 +1,14 @@
 //! What a visitor's page and its door say to each other, beside the client protocol and on the same WebSocket.
 
 use serde::{Deserialize, Serialize};
-use wire::{Data, Hash, PeerId, PlayerId, Question};
+use wire::{ActionId, Data, Hash, PeerId, PlayerId, Question};
 
 pub const PATH: &str = "/door/visit";
-/// A visitor's lineage at its longest, and some hundreds of muted players.
-pub const MAX_MEMORY: usize = 48 << 10;
+/// A visitor's lineage at its longest, and all the players whom it can mute.
+pub const MAX_MEMORY: usize = 64 << 10;
+/// A long message for a [page that has a name](ToDoor::DoorVisit::page) comes in parts, so that a slow line is never silent.
+/// Each begins with the first of these, but for the last. Short messages may come in between.
+pub const PART: (char, char) = ('+', '.');
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -31,16 +34,49 @@ pub enum FromDoor {
     DoorAsks {
         questions: Vec<(Hash, Question)>,
     },
-    /// The welcome's list again, since it has come to know another.
     DoorOthers {
+        /// All that it would now trust with this visitor.
         doors: Vec<String>,
+        /// The page forgets these at once.
+        #[serde(default)]
+        expelled: Vec<String>,
+        /// It has had the time to meet any door that the page knew, so the page forgets all that it does not name.
+        #[serde(default)]
+        is_complete: bool,
     },
-    /// For the page to bring along next time.
-    DoorMemory {
-        memory: Data,
+    /// It comes ahead of any reply that rests on it.
+    DoorMemory(Kept),
+    /// The page sends it back. The door sends little more until then, so that what is urgent waits behind little.
+    DoorCount {
+        bytes: u64,
     },
+    /// It seems to have lost the other peers. The page goes to another door, if one answers. It is repeated while that lasts.
+    DoorCutOff,
     /// After half a second in which it has said nothing else.
     DoorPulse,
+}
+
+/// What a page keeps for its peer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Kept {
+    /// For every later visit.
+    pub memory: Data,
+    /// The number of this page's login, once a cell has taken it. It lasts until the page is loaded again.
+    #[serde(default)]
+    pub login: Option<u32>,
+    /// The invite of this visit has admitted the player, and so is worth keeping.
+    #[serde(default)]
+    pub has_used_invite: bool,
+}
+
+/// A page goes on with the login that it has, and takes over from no later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resumption {
+    pub login: u32,
+    /// From 1, and higher at each visit.
+    pub reconnects: u32,
+    /// The highest that the page has sent to any door.
+    pub last_action: ActionId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,11 +84,11 @@ pub enum FromDoor {
 pub enum DoorRefusal {
     /// Try another door.
     Full,
-    /// The same, since this one is out of the world, too old for it, or run by this very key.
+    /// The same, since this one is out of the world, or too old for it.
     Closed,
     /// No other door would do better. Tell the player.
     Unfit,
-    /// The same player has come again, by another connection.
+    /// The same page has come again, by a later connection.
     Replaced,
 }
 
@@ -71,6 +107,14 @@ pub enum ToDoor {
         last_login: u32,
         #[serde(default)]
         memory: Data,
+        /// Drawn when the page is loaded. Pages of earlier releases have none.
+        #[serde(default)]
+        page: Option<u64>,
+        #[serde(default)]
+        resumes: Option<Resumption>,
+    },
+    DoorCount {
+        bytes: u64,
     },
     DoorRenew {
         loan: SignedLoan,
@@ -80,6 +124,36 @@ pub enum ToDoor {
         answers: Vec<(Hash, Option<Data>)>,
     },
     DoorPulse,
+}
+
+/// The page's side of [`Resumption`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PageLogin {
+    held: Option<u32>,
+    reconnects: u32,
+    last_action: ActionId,
+}
+
+impl PageLogin {
+    pub fn note(&mut self, kept: &Kept) {
+        self.held = self.held.or(kept.login);
+    }
+
+    pub fn note_action(&mut self, id: ActionId) {
+        self.last_action = self.last_action.max(id);
+    }
+
+    /// For the next visit.
+    pub fn resume(&mut self) -> Option<Resumption> {
+        let login = self.held?;
+        self.reconnects += 1;
+        Some(Resumption { login, reconnects: self.reconnects, last_action: self.last_action })
+    }
+
+    /// Whether a door may have the login with this number signed.
+    pub fn allows(self, login: u32) -> bool {
+        self.held.is_none_or(|held| held == login)
+    }
 }
 
 /// For the key in the welcome.

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use wire::{Epoch, MemberId, PeerId, Time};
+use wire::{Epoch, Index, MemberId, PeerId, Time};
 
-use super::{Doubt, Refutation};
+use super::{Act, Doubt, Hearing, Refutation};
 use crate::election::Candidacy;
 use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
-use crate::{Configuration, Group, Liveness, LogSnapshot, Message, Notable, Standing};
+use crate::{Configuration, Group, Liveness, LogSnapshot, Member, Message, Notable, Payload, Standing};
 
 /// Between rounds of asking. A voter that comes back is asked at once.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -39,13 +39,14 @@ pub(super) struct Answer {
 
 impl Group {
     pub(crate) fn vouch(&self) -> Body {
-        let is_witness = self.doubt() <= Some(Doubt::Unproven) && !self.awaits_poll;
+        let is_witness = self.may(Act::Witness) && !self.awaits_poll;
         let is_proven = self.doubt().is_none() || self.has_owners_word();
         Body::Vouch { tip: self.tip(), committed: self.committed(), is_witness, is_proven }
     }
 
     pub(crate) fn seek_confirmation(&mut self, now: Time, peers: &impl Liveness) {
         let (configs, me) = (self.configs(), self.me);
+        let vacant = Vec::from_iter(self.config().voters().map(|it| it.id).filter(|&id| self.has_vacated(id)));
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if now < confirmation.wake || !peers.may_begin() {
             return;
@@ -70,8 +71,10 @@ impl Group {
                 && confirmation.answers.iter().all(|answer| answer.member != voter.id || !still_counts(answer))
         });
         confirmation.last_call.known = configs.iter().flat_map(|config| config.voters().map(|it| it.id)).collect();
-        confirmation.last_call.in_reach = unanswered.iter().map(|voter| voter.id).collect();
-        confirmation.has_asked = true;
+        let hearing =
+            |it: &Member| if vacant.contains(&it.id) { Hearing::Unheard } else { peers.hearing(it.contact.id) };
+        confirmation.last_call.asked = unanswered.iter().map(|voter| (voter.id, hearing(voter))).collect();
+        (confirmation.has_asked, confirmation.last_call.asked_at) = (true, now);
         for voter in unanswered {
             self.outbox.push((voter.contact, self.envelope(voter.id, self.epoch(), self.confirm())));
         }
@@ -130,15 +133,26 @@ impl Group {
         let committed = self.committed();
         let better = snapshot.tip() > self.tip() && snapshot.has(committed.index, committed.epoch);
         let tip = self.tip();
-        let is_alone = self.configs().iter().all(|config| config.has_only(self.me));
+        let is_alone = self.votes_alone();
         let lacks_committed = snapshot.committed > committed.index && !self.node.has_entry(snapshot.last_committed());
         let is_old = lacks_committed && (is_alone || snapshot.config.has_needed(self.me));
+        let news = if better { self.configs_new_in(&snapshot) } else { Vec::new() };
+        // That entry was on this disk before it was sent, and anything may have been saved since.
+        let lost_demotion = news.iter().find(|it| it.has_only(self.me) && !self.is_or_may_be_alone());
+        let lacked = is_old.then_some(snapshot.committed).or(lost_demotion.map(|it| it.index));
+        // It needed the third voter's answer before. A later state of this disk may have gone back to that voter.
+        if news
+            .iter()
+            .any(|it| it.depends_on(self.me) && it.demoted().is_some_and(|third| self.lacks_answer_of(third.id)))
+        {
+            self.doubt_disk(Doubt::Contested);
+        }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.fetching = None;
         // Once it has caught up, no poll could show that any more.
-        if is_old {
+        if let Some(lacked) = lacked {
             self.doubt_disk(Doubt::Contested);
-            self.refutations.push(Refutation::Log(peer, snapshot.committed));
+            self.refutations.push(Refutation::Log(peer, lacked));
         }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if !better {
@@ -157,6 +171,26 @@ impl Group {
             self.adopt(snapshot, epoch.max(self.epoch()), Some(self.me));
             self.weigh_answers(now, false);
         }
+    }
+
+    /// Those that may be in force by that log, and that this one has not logged.
+    fn configs_new_in(&self, snapshot: &LogSnapshot) -> Vec<Configuration> {
+        let entries = (snapshot.checkpoint.index.0 + 1..).map(Index).zip(&snapshot.entries);
+        let mut theirs = snapshot.config.and_those_after(entries.filter(|&(index, _)| index > snapshot.committed));
+        let ours = self.configs();
+        theirs.retain(|it| it.index > self.applied() && ours.iter().all(|own| own.index != it.index));
+        theirs
+    }
+
+    fn is_or_may_be_alone(&self) -> bool {
+        self.configs().iter().any(|it| it.has_only(self.me))
+    }
+
+    /// A mark, or the owner's word, stands in for it.
+    fn lacks_answer_of(&self, member: MemberId) -> bool {
+        let Phase::Unconfirmed(confirmation) = &self.phase else { return false };
+        let has_answered = confirmation.answers.iter().any(|it| it.member == member && it.is_witness);
+        !has_answered && confirmation.mark.is_none() && !confirmation.is_said_current()
     }
 
     /// The snapshot has all our committed entries, but its holder may not know that they are.
@@ -182,12 +216,12 @@ impl Group {
         let said_current = confirmation.is_said_current();
         let witnesses: Vec<_> = confirmation.answers.iter().copied().filter(|answer| answer.is_witness).collect();
         let weight = weigh(me, said_current, &witnesses, &configs, ahead.as_ref());
-        confirmation.last_call.ends.take_if(|_| matches!(weight, Weight::Short));
+        confirmation.last_call.began.take_if(|_| matches!(weight, Weight::Short));
         let may_go_on = match (weight, weigh(me, said_current, &confirmation.answers, &configs, ahead.as_ref())) {
             (Weight::Enough, _) => !confirmation.waits_for_the_rest(now, me, &configs),
             (Weight::TooFewVoters, _) => {
                 confirmation.needs_poll = true;
-                polled && (confirmation.doubt == Doubt::Unproven || confirmation.unseated_at == Some(tip))
+                polled && (confirmation.doubt.allows(Act::OpenAlone) || confirmation.unseated_at == Some(tip))
             }
             // Old disks wait for each other. A poll may find those who have gone on without them.
             (Weight::Short, Weight::Enough | Weight::TooFewVoters) if confirmation.doubt > Doubt::Unproven => {
@@ -220,8 +254,11 @@ impl Group {
             return;
         };
         let mut snapshot = self.snapshot();
-        snapshot.entries.truncate((alone.index.0 - snapshot.checkpoint.index.0 - 1) as usize);
-        self.adopt(snapshot, self.epoch(), Some(self.me));
+        let dropped = snapshot.entries.split_off((alone.index.0 - snapshot.checkpoint.index.0 - 1) as usize);
+        // Earlier releases logged actions behind it. Those may have been saved, if the other's disk has gone back.
+        if !dropped.iter().any(|entry| matches!(&entry.payload, Payload::Data(data) if !data.is_empty())) {
+            self.adopt(snapshot, self.epoch(), Some(self.me));
+        }
     }
 }
 

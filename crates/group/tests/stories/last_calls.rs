@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_group::{Change, Notable, Role};
+use driftmoor_group::{Change, Hearing, Notable, Role};
 
 use crate::crew::{Crew, seat};
 
@@ -62,4 +62,50 @@ fn a_voter_that_is_up_and_never_answers_does_not_keep_the_rebooted_waiting() {
     crew.reboot("ABCDE");
     crew.run_for(Duration::from_millis(2500));
     assert!("ABCD".chars().all(|name| crew.role(name) != Role::Unconfirmed));
+}
+
+fn all_hear(crew: &mut Crew, hearing: Hearing) {
+    for home in crew.homes.values_mut() {
+        home.peers.hearing = hearing;
+    }
+}
+
+#[test]
+fn one_whose_peer_is_heard_is_waited_for_though_its_line_holds_its_answers_up_for_long() {
+    for (hearing, seconds) in [(Hearing::Heard, 3), (Hearing::Heard, 10), (Hearing::Answering, 100)] {
+        let mut crew = Crew::of("ABCDE");
+        let backups = ['A', 'B'].map(|name| (name, crew.backup(name)));
+        crew.crash("CD");
+        crew.save("ABE", "saved");
+        crew.crash("ABE");
+        crew.hold(|letter| letter.from == 'E');
+        crew.restart("CDE");
+        backups.into_iter().for_each(|(name, backup)| crew.restore(name, backup));
+        // At the first round of asking nobody has been heard yet.
+        crew.run_for(Duration::from_secs(1));
+        all_hear(&mut crew, hearing);
+        crew.run_for(Duration::from_secs(seconds));
+        crew.release().into_iter().for_each(|letter| crew.deliver(letter));
+        crew.assert_agreed("ABCDE");
+    }
+}
+
+#[test]
+fn but_not_for_good_nor_once_it_says_that_it_has_no_replica() {
+    for (hearing, is_wiped, seconds) in
+        [(Hearing::Heard, false, 13), (Hearing::Answering, false, 121), (Hearing::Answering, true, 3)]
+    {
+        let mut crew = Crew::of("ABCDE");
+        crew.crash("ABCDE");
+        crew.hold(move |letter| letter.from == 'E' && !is_wiped);
+        if is_wiped {
+            crew.restore('E', Default::default());
+        } else {
+            crew.reboot("E");
+        }
+        crew.reboot("ABCD");
+        all_hear(&mut crew, hearing);
+        crew.run_for(Duration::from_secs(seconds));
+        assert!("ABCD".chars().all(|name| crew.role(name) != Role::Unconfirmed));
+    }
 }

@@ -4,16 +4,17 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
-use peer::{Boot, ClientId, Effect, Input, MAX_DATAGRAM, Origin, Peer};
-use protocol::visit::{DoorRefusal, FromDoor, ToDoor};
-use protocol::{Admission, Request};
+use peer::{Boot, ClientId, Effect, Input, MAX_DATAGRAM, Origin, Peer, Visit};
+use protocol::visit::{DoorRefusal, FromDoor, Resumption, ToDoor};
+use protocol::{Admission, Reply, Request};
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
-use wire::{Bytes, Contact, Data, Identity, Invite, PeerId, Time};
+use wire::{Bytes, Contact, Identity, Invite, PeerId, Time};
 
 use super::Door;
-use super::visit::{Refusal, full, json};
+use super::line::{Kind, Line};
+use super::visit::{MAX_BACKLOG, Refusal, full, json};
 use crate::clock::Clock;
 use crate::mail::{Doorstep, Outbox};
 use crate::sockets;
@@ -23,6 +24,10 @@ const PAGE: ClientId = ClientId(0);
 const PULSE: Duration = Duration::from_millis(500);
 /// After a pause this long the page has gone to another door, and this peer's packets would only mislead the cell.
 const GIVEN_UP: Duration = Duration::from_secs(4);
+/// Between warnings that this door is cut off. At each, the page calls the other doors.
+const WARN_AGAIN: Duration = Duration::from_secs(3);
+/// A page may know of a door that opened a moment ago. This one has met it by then, and can judge it.
+const KNOWS_ALL_AFTER: Duration = Duration::from_secs(10);
 /// Datagrams in one turn, so that a flood at one port holds up no other visitor.
 const MAX_TURN: usize = 64;
 
@@ -32,6 +37,8 @@ pub struct Arrival {
     pub name: String,
     pub last_login: u32,
     pub memory: Bytes,
+    pub page: Option<u64>,
+    pub resumes: Option<Resumption>,
 }
 
 pub enum FromPage {
@@ -46,14 +53,18 @@ pub struct Visitor {
     udp: UdpSocket,
     is_ipv6: bool,
     outbox: Outbox,
+    line: Line,
+    /// What the page was last told of the other doors.
+    doors: Option<FromDoor>,
     step: watch::Receiver<Doorstep>,
     spoke_at: Time,
+    warned_at: Time,
     effects: Vec<Effect>,
 }
 
 impl Visitor {
     pub fn start(door: &Door, arrival: Arrival, outbox: Outbox) -> Result<Self, Refusal> {
-        let Arrival { identity, invite, name, last_login, memory } = arrival;
+        let Arrival { identity, invite, name, last_login, memory, page, resumes } = arrival;
         let udp = sockets::bind_udp(SocketAddr::new(door.udp.ip(), 0)).map_err(|_| full())?;
         let udp = udp.set_nonblocking(true).and_then(|()| UdpSocket::from_std(udp)).map_err(|_| full())?;
         let (keeper, port) = (door.step.borrow().contact, udp.local_addr().map_err(|_| full())?.port());
@@ -69,8 +80,8 @@ impl Visitor {
             identity,
             world: door.world,
             addr: SocketAddr::new(own, port),
-            name,
-            origin: Origin::Invited(invite),
+            name: name.clone(),
+            origin: Origin::Invited(invite.clone()),
             date: UNIX_EPOCH.elapsed().unwrap_or_default(),
             entropy: u128::from_le_bytes(crate::random()),
             records: peer::visitors_records(&memory),
@@ -79,7 +90,8 @@ impl Visitor {
             planted: Default::default(),
         };
         let mut peer = Peer::boot(Time(0), boot).map_err(|error| Refusal(DoorRefusal::Unfit, error.to_string()))?;
-        peer.enter_by(keeper, Contact::new(keeper.id, SocketAddr::new(nearby, door.udp.port())), last_login, &memory);
+        let visit = Visit { last_login, resumes, memory: &memory, invite: Some((&invite, &name)) };
+        peer.enter_by(keeper, Contact::new(keeper.id, SocketAddr::new(nearby, door.udp.port())), visit);
         peer.handle(Time(0), Input::ClientCame(PAGE));
         let (peer, clock, is_ipv6) = (Box::new(peer), Clock::start(), door.udp.is_ipv6());
         Ok(Self {
@@ -89,8 +101,11 @@ impl Visitor {
             udp,
             is_ipv6,
             outbox,
+            line: Line::new(page.is_some()),
+            doors: None,
             step: door.step.clone(),
             spoke_at: Time(0),
+            warned_at: Time(0),
             effects: Vec::new(),
         })
     }
@@ -119,17 +134,13 @@ impl Visitor {
                 }
                 None => {}
             }
-            if !self.flush(now) {
+            if !self.flush(now) || self.line.backlog() > MAX_BACKLOG {
                 return Ok(());
             }
             // One who waits for approval stays, to be let in.
             let admission = self.peer.admission();
             if admission.is_turned_away() && admission != Admission::Unapproved {
                 return Err(Refusal(DoorRefusal::Unfit, admission.to_string()));
-            }
-            // The page then tries another door, and comes back if none answers.
-            if self.peer.is_door_cut_off() && self.step.borrow().doors_for_visitors().count() > 1 {
-                return Ok(());
             }
             let wake = self.peer.next_wake().min(self.spoke_at + PULSE).max(now);
             if std::mem::replace(&mut due, wake) != wake || timer.is_elapsed() {
@@ -170,13 +181,14 @@ impl Visitor {
                     self.peer.renew_loan(now, loan);
                 }
             }
+            FromPage::Door(ToDoor::DoorCount { bytes }) => self.line.confirm(bytes),
             FromPage::Door(ToDoor::DoorPulse | ToDoor::DoorVisit { .. }) => {}
         }
     }
 
     /// Returns whether the peer still runs.
     fn flush(&mut self, now: Time) -> bool {
-        let (mut has_spoken, mut runs) = (false, true);
+        let (mut replies, mut runs) = (Vec::new(), true);
         loop {
             let mut inputs = Vec::new();
             self.peer.flush(now, &mut self.effects);
@@ -190,11 +202,7 @@ impl Visitor {
                         // Tokio would not send before it has seen the socket writable.
                         let _ = socket2::SockRef::from(&self.udp).send_to(&datagram, &to.into());
                     }
-                    Effect::Reply(_, reply) => {
-                        self.outbox.push(reply);
-                        has_spoken = true;
-                    }
-                    Effect::Write(batch) => inputs.push(Input::Written { seq: batch.seq }),
+                    Effect::Reply(_, reply) => replies.push(reply),
                     Effect::ReadChunk(hash) => inputs.push(Input::ChunkRead(hash, None)),
                     Effect::Exit => runs = false,
                     _ => {}
@@ -207,18 +215,50 @@ impl Visitor {
                 self.peer.handle(now, input);
             }
         }
+        self.tell_the_page(now, replies);
+        runs
+    }
+
+    fn tell_the_page(&mut self, now: Time, replies: Vec<Reply>) {
         let questions = Vec::from_iter(self.peer.take_questions().into_iter().map(|it| (it.id(), it)));
         let asks = (!questions.is_empty()).then_some(FromDoor::DoorAsks { questions });
-        let memory = self.peer.take_memory().map(|memory| FromDoor::DoorMemory { memory: Data(memory) });
-        let pulse = (!has_spoken && now - self.spoke_at >= PULSE).then_some(FromDoor::DoorPulse);
-        for message in [asks, memory, pulse].iter().flatten() {
-            self.outbox.push_text(json(message));
-            has_spoken = true;
+        let memory = self.peer.take_memory().map(FromDoor::DoorMemory);
+        for message in [memory, asks, self.news_of_doors(now), self.warning(now)].iter().flatten() {
+            self.line.push(Kind::Other, json(message));
         }
-        if has_spoken {
-            self.spoke_at = now;
-            self.outbox.send_now();
+        for reply in replies {
+            self.line.push(Kind::of(&reply), self.outbox.text_of(reply));
         }
-        runs
+        let pulse = || (now - self.spoke_at >= PULSE).then(|| json(&FromDoor::DoorPulse));
+        let Some(first) = self.line.pop().or_else(pulse) else { return };
+        self.outbox.push_text(first);
+        while let Some(next) = self.line.pop() {
+            self.outbox.push_text(next);
+        }
+        self.spoke_at = now;
+        self.outbox.send_now();
+    }
+
+    fn warning(&mut self, now: Time) -> Option<FromDoor> {
+        if now - self.warned_at < WARN_AGAIN || !self.peer.is_door_cut_off() {
+            return None;
+        }
+        self.warned_at = now;
+        Some(FromDoor::DoorCutOff)
+    }
+
+    /// Whom the visitor can trust depends on its lineage, and on today's order.
+    fn news_of_doors(&mut self, now: Time) -> Option<FromDoor> {
+        let lineage = self.peer.lineage()?;
+        let is_complete = now - Time(0) >= KNOWS_ALL_AFTER;
+        let is_told = matches!(self.doors, Some(FromDoor::DoorOthers { is_complete: was, .. }) if was == is_complete);
+        if is_told && !self.step.has_changed().unwrap_or(false) {
+            return None;
+        }
+        let step = self.step.borrow_and_update();
+        let doors = step.doors_for(Some(lineage));
+        let expelled = step.expelled.iter().map(ToString::to_string).filter(|url| !doors.contains(url)).collect();
+        let news = FromDoor::DoorOthers { doors, expelled, is_complete };
+        (self.doors.replace(news.clone()).as_ref() != Some(&news)).then_some(news)
     }
 }

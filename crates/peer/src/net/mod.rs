@@ -12,6 +12,7 @@ mod distrust;
 mod domains;
 mod goodbye;
 mod orders;
+mod players;
 mod processor;
 mod providers;
 mod rehearsal;
@@ -130,6 +131,8 @@ pub(crate) struct Net {
     pub bundles: Bundles,
     pub census: Census,
     pub distrusted: Vec<(PeerId, Time)>,
+    /// When each last answered an unconfirmed replica.
+    pub answerers: Map<PeerId, Time>,
     pub lineages: Lineages,
     pub orders: Orders,
     /// Once this peer has been asked to quit.
@@ -525,7 +528,7 @@ fn class_of(message: &Message) -> Class {
         Message::Friends { .. } | Message::Admission(_) | Message::Providers(None) | Message::Deposit { .. } => {
             Class::Lookup
         }
-        Message::Chunk(..) | Message::Poll(..) => Class::Event,
+        Message::Chunk(..) | Message::Poll(..) | Message::Serial(_) => Class::Event,
         Message::Bundle(_) => bundles::CLASS,
     }
 }
@@ -551,6 +554,10 @@ impl Liveness for Peers<'_> {
 
     fn is_silent(&self, peer: PeerId) -> bool {
         self.net.links.silent_since(self.net.now, peer).is_some()
+    }
+
+    fn hearing(&self, peer: PeerId) -> group::Hearing {
+        self.net.hearing(peer)
     }
 
     fn quit_after_us(&self, peer: PeerId) -> bool {
@@ -615,6 +622,7 @@ impl Net {
             bundles: Bundles::default(),
             census: Census::default(),
             distrusted: Vec::new(),
+            answerers: Map::default(),
             goodbye: None,
             crowd_meter: Default::default(),
             processor: Default::default(),

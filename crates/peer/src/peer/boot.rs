@@ -26,6 +26,7 @@ use crate::io::{PEER_SHELF, Unreadable};
 use crate::net::{Net, Providers, RendezvousPeers};
 use crate::player::{ARRIVING, Player};
 use crate::routes::Routes;
+use crate::serials::{KeptSerials, OwnSerial};
 use crate::sizes::SMALL_WORLD;
 use crate::succession::{Announcer, Heard, LeftBehind};
 use crate::{Boot, Origin};
@@ -43,7 +44,8 @@ impl Peer {
     ) -> Result<Self, Unreadable> {
         let Boot { game, identity, world, addr, name, origin, date, entropy, records, chunks, guard, planted } = boot;
         let mut secrets = Secrets::from_seed(&entropy.to_le_bytes());
-        let (mut rng, me) = (secrets.public_rng(), Contact::new(identity.id(), addr));
+        let (mut rng, me) = (secrets.public_rng(), Contact::new(identity.machine(), addr));
+        let key = identity.id();
         let (cells, own) = records.split_at(records.partition_point(|(key, _)| key.shelf < PEER_SHELF));
         let record = |record: Record| record.each_in(own).next();
 
@@ -64,7 +66,8 @@ impl Peer {
         let names = record(Record::HostNames).and_then(|names| decode::<Vec<NamedPeer>>(names).ok());
         let names = names.into_iter().flatten().chain(invite.iter().flat_map(|invite| invite.names.clone()));
         let host_names = HostNames::new(me.id, names);
-        let Authority { orders, lineages } = Authority::load(&world, me.id, own);
+        let Authority { orders, mut lineages } = Authority::load(&world, key, own);
+        lineages.as_visitor = Some(me.id).filter(|it| it.is_visitor());
         let mut net = Net {
             now,
             booted: now,
@@ -86,6 +89,7 @@ impl Peer {
             bundles: Default::default(),
             census: Default::default(),
             distrusted: Vec::new(),
+            answerers: Default::default(),
             goodbye: None,
             crowd_meter: Default::default(),
             processor: Default::default(),
@@ -117,11 +121,18 @@ impl Peer {
             Some(unproven) => unproven.branch(&mut rng),
             None => Stamp::first(&mut rng),
         };
-        let disk = Disk::new(stamp, guard.counter);
+        let mut disk = Disk::new(stamp, guard.counter);
+        let mut serial = OwnSerial::load(record(Record::Folder), &entropy.to_le_bytes());
+        if record(Record::Stamp).is_none() {
+            serial.draw_id(&mut disk);
+        } else if doubt >= Some(Doubt::Copied) {
+            serial.take_a_new_id(&mut disk);
+        }
         let mut env = Env {
             game,
             net,
             disk,
+            serial,
             routes: Routes::default(),
             chunks: Chunks::new(&chunks),
             feeds: Feeds::new(game),
@@ -134,7 +145,7 @@ impl Peer {
         let former = record(Record::FormerCells).and_then(|former| decode(former).ok()).unwrap_or_default();
         let mut host = Host::load(&mut env, cells, former, doubt)?;
         host.load_dormant(record(Record::Dormant));
-        host.verdict = record(Record::Verdict).and_then(|verdict| decode(verdict).ok()).unwrap_or_default();
+        host.load_verdict(record(Record::Verdict), record(Record::Charge));
         for clocks in [Record::Clocks, Record::NewClocks] {
             let clocks: Clocks = record(clocks).and_then(|clocks| decode(clocks).ok()).unwrap_or_default();
             host.set_clocks(now, clocks.at(date));
@@ -144,9 +155,9 @@ impl Peer {
             super::orders::begin_with_latest_rules(&mut env);
         }
         // Every replica's doubt of its disk must be in the first batch, whose mark will vouch for the disk.
-        host.drive(&mut env);
+        host.start(&mut env);
         let remembered = record(Record::Whereabouts).and_then(|whereabouts| decode(whereabouts).ok());
-        let friends = Friends::load(record(Record::Friends), me.id, &name);
+        let friends = Friends::load(record(Record::Friends), key, &name);
         let applicant = invite.filter(|_| !env.net.lineages.is_admitted(me.id));
         let applicant = applicant.and_then(|invite| Applicant::new(&env.net, invite, &name)).map(Box::new);
         if applicant.is_some() && !env.net.has_returned {
@@ -173,6 +184,7 @@ impl Peer {
             inquiries,
             approval_request: Default::default(),
             friends,
+            serials: KeptSerials::load(record(Record::Serials)),
             host_names,
             doors,
             visitor: None,

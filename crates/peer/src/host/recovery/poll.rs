@@ -8,12 +8,15 @@
 //! A mark does not spare it the poll, since the later copy may have run on another machine. Only admitted peers are heard.
 //! No answer is signed, so it only contests the disk: see [`super::verdict`].
 //!
+//! Each answer also has the asker's [serials](crate::serials), which do not depend on what the answerer still knows of any cell.
+//! Pages, and peers without UDP, cannot be asked. They show theirs when they call, and a door that has rebooted gives them a whole poll for that.
+//!
 //! Nobody's silence proves anything, so the poll is only one of the rollback guard's witnesses (see [`crate::Guard`]).
 //! It is repeated for as long as a replica waits, which is how an old copy finds those who have gone on without it.
 
 use std::collections::VecDeque;
 
-use group::{Doubt, Era, Group, Position};
+use group::{Act, Doubt, Era, Group, Position};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Index, PeerId, Version, encode};
 
@@ -22,11 +25,15 @@ use crate::disk::Record;
 use crate::env::Env;
 use crate::host::Host;
 use crate::message::{Known, Message, PollTalk};
-use crate::net::Quest;
+use crate::net::{Net, Quest};
 
 /// Those who have not answered in this many rounds of chores are out of reach. That is time for a handshake through a
 /// home router, with several losses. Rounds are counted, and not seconds, because a peer that is paused hears nothing.
 const ROUNDS: u32 = 5;
+/// A rebooted door waits so many more for itself, and for each other door that is silent: a caller tries them in turn, and one whose
+/// machine is off holds it up for about as long.
+const ROUNDS_FOR_CALLERS: (u32, u32) = (3, 6);
+const MOST_SILENT_DOORS: usize = 3;
 /// One cell is enough to show a disk to be old, so neither the notes of former cells nor an answer need be complete.
 const MAX_CELLS: usize = 256;
 /// Of the cells that could have gone on without this peer. They must leave room in an answer for the others.
@@ -75,9 +82,29 @@ impl Polling {
             *self = Self::Wanted;
         }
     }
+
+    /// Gives everybody a whole poll's time from now.
+    pub(super) fn prolong(&mut self) {
+        match self {
+            Self::Open(poll) => poll.rounds = 0,
+            Self::Idle | Self::Wanted | Self::Closed => *self = Self::Wanted,
+        }
+    }
 }
 
 impl Host {
+    /// This peer is a door, and so are those others.
+    pub fn expect_callers(&mut self, other_doors: Vec<PeerId>) {
+        let has_rebooted = self.replicas.values().any(|it| it.group.needs_poll() && it.group.has_only_rebooted());
+        self.callers_doors = has_rebooted.then_some(other_doors);
+    }
+
+    fn rounds_to_poll(&self, net: &Net) -> u32 {
+        let Some(doors) = &self.callers_doors else { return ROUNDS };
+        let silent = doors.iter().filter(|&&door| !net.is_responsive(door)).take(MOST_SILENT_DOORS).count();
+        ROUNDS + ROUNDS_FOR_CALLERS.0 + ROUNDS_FOR_CALLERS.1 * silent as u32
+    }
+
     pub(in crate::host) fn begin_poll(&mut self, env: &mut Env) {
         let all = || self.replicas.values();
         let can_be_contradicted = all().filter(|it| claimed_end(&it.group).is_some());
@@ -85,7 +112,7 @@ impl Host {
         let asked = can_be_contradicted.chain(others.take(MAX_LARGER_GROUPS));
         let cells = asked.map(|it| (it.cell, it.group.era(), it.group.own_end().unwrap_or(it.group.last_index())));
         let waiting = Vec::from_iter(all().filter(|it| it.group.needs_poll()).map(|it| it.cell));
-        self.polling = match waiting.is_empty() {
+        self.polling = match waiting.is_empty() && !self.verdict.has_a_charge() {
             true => Polling::Idle,
             false => Polling::Open(Poll {
                 nonce: env.net.rng.u64(..),
@@ -95,13 +122,15 @@ impl Host {
                 rounds: 0,
             }),
         };
+        env.serial.is_held &= !matches!(self.polling, Polling::Idle);
         self.ask_the_silent(env);
     }
 
     pub(in crate::host) fn continue_poll(&mut self, env: &mut Env) {
+        let rounds = self.rounds_to_poll(&env.net);
         match &mut self.polling {
             Polling::Closed => self.begin_poll(env),
-            Polling::Open(poll) if poll.rounds == ROUNDS => self.close_poll(env),
+            Polling::Open(poll) if poll.rounds >= rounds => self.close_poll(env),
             Polling::Open(poll) => {
                 poll.rounds += 1;
                 self.ask_the_silent(env);
@@ -118,7 +147,7 @@ impl Host {
         for contact in &silent {
             env.net.send(contact, Message::Poll(poll.nonce, PollTalk::Ask(poll.cells.clone())));
         }
-        if silent.is_empty() {
+        if silent.is_empty() && self.callers_doors.is_none() {
             self.close_poll(env);
         }
     }
@@ -129,6 +158,8 @@ impl Host {
             let refutations = self.replicas.get_mut(&cell).map(|it| it.group.take_refutations());
             self.hear_refutations(env, cell, refutations.unwrap_or_default());
         }
+        self.press_charge(env);
+        (self.callers_doors, env.serial.is_held) = (None, false);
         for cell in poll.waiting {
             let Some(group) = self.touch(cell).map(|it| &mut it.group).filter(|it| it.needs_poll()) else { continue };
             group.on_polled(env.net.now);
@@ -162,6 +193,8 @@ impl Host {
             (ours > last).then_some((cell, Known::Logged(ours)))
         };
         known.extend(cells.iter().filter_map(logged));
+        // Only the asker can tell whether a version is beyond its log. Most are not, and they must push nothing else out.
+        known.sort_by_key(|(_, known)| matches!(known, Known::Seen(_)));
         known.truncate(MAX_CELLS);
         known
     }
@@ -178,7 +211,11 @@ impl Host {
         self.on_poll_answered_by(from);
         for &(cell, known) in known.iter().take(MAX_CELLS) {
             let Some(shortfall) = self.shortfall(env, cell, known) else { continue };
-            if self.touch(cell).is_some_and(|replica| replica.group.on_later_entry(now)) {
+            let Some(group) = self.touch(cell).map(|replica| &mut replica.group) else { continue };
+            let is_old = group.on_later_entry(now);
+            // Where a demoted third may have committed it, only a serial can tell. A folder without one is taken for old.
+            let may_be_old = group.config().demoted().is_some() && !group.may(Act::OpenAlone);
+            if is_old || may_be_old && !env.serial.had_begun() {
                 self.on_shortfall(env, cell, shortfall, Some(from));
             }
             let is_doubted = self.replicas[&cell].group.doubt() > Some(Doubt::Unproven);
@@ -189,7 +226,7 @@ impl Host {
                 }
             }
         }
-        if is_complete {
+        if is_complete && self.callers_doors.is_none() {
             self.close_poll(env);
         }
     }
