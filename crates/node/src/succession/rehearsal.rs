@@ -8,6 +8,7 @@ use store::Folder;
 
 use crate::App;
 use crate::backup::refound::{Leeway, Members, Refounding};
+use crate::backup::rehearsal_mark::mark_as_rehearsal;
 use crate::backup::sources::Sources;
 use crate::host::{Hosting, Start};
 use crate::options::{Options, Switch};
@@ -23,9 +24,12 @@ pub async fn rehearse(app: App, dir: &Path, from: &[PathBuf], leave_with_input: 
     let scratch = tempfile::Builder::new().prefix("driftmoor-rehearsal-").tempdir();
     let scratch = scratch.context("cannot make a folder for the rehearsal. Name a place for it with TMPDIR")?;
     let (folder, guard) = (scratch.path().join("world"), Some(scratch.path().join("guard")));
+    let lock = Folder::lock(&folder)?;
     if let Some(identity) = store::read_identity(dir)? {
-        Folder::lock(&folder)?.save_identity(&identity)?;
+        lock.save_identity(&identity)?;
     }
+    mark_as_rehearsal(lock.path())?;
+    drop(lock);
     let words = "This is a copy for you alone. Nobody is told of it, the real world is not touched, and it is deleted when you \
                  quit. To use other commands on it, add";
     let mut sheet = Sheet::default();
