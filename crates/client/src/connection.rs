@@ -18,6 +18,8 @@ use crate::{Address, Error};
 
 /// The library clears this much before every read, and most replies are a few hundred bytes.
 const READ_BUFFER: usize = 8 << 10;
+/// More than the `status` of a peer that hosts every cell of the largest world.
+const MAX_REPLY: usize = 1 << 30;
 /// The answer to a request that the peer cannot read, or whose reply cannot be read.
 pub(crate) const OTHER_RELEASE: &str = "the running peer is of another release, which cannot do that for this one. Quit it, and start it with this program";
 
@@ -113,7 +115,9 @@ async fn dial(address: &Address, path: &str, port: &mut Option<u16>) -> Result<S
 
 pub(crate) async fn upgrade(stream: TcpStream, request: impl IntoClientRequest + Unpin) -> Result<Socket, Error> {
     stream.set_nodelay(true).map_err(lost)?;
+    let longest = Some(MAX_REPLY);
     let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER);
+    let config = config.max_frame_size(longest).max_message_size(longest);
     match client_async_with_config(request, stream, Some(config)).await {
         Ok((socket, _)) => Ok(socket),
         Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => {

@@ -80,6 +80,8 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     // A folder of another release is refused before even a lock is made in it.
     store::read_profile(dir, app.game)?;
     let folder = Arc::new(Folder::lock(dir)?);
+    // The first file that is written in this release's format shuts the earlier one out.
+    once_there_is_room(|| store::try_room_for_update(folder.path()))?;
     folder.clear_unfinished_founding()?;
     folder.settle_succession()?;
     let (remembered, identity) = (store::read_profile(dir, app.game)?, store::read_identity(dir)?);

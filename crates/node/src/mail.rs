@@ -19,6 +19,8 @@ use crate::Json;
 pub const MAX_TURN: usize = 512;
 /// Bytes of replies that a client has yet to take: several whole cells, or minutes of a festival.
 const MAX_BACKLOG: usize = 16 << 20;
+/// One reply that is longer may wait beside the backlog. The `status` of a peer with 10,000 cells is so long.
+const LONG_REPLY: usize = MAX_BACKLOG * 3 / 4;
 /// More than a turn usually has. Their room is free again when all have been written.
 const REPLIES_A_WRITE: usize = 16;
 
@@ -96,6 +98,8 @@ pub struct Outbox {
     json: Json,
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
+    /// For one [`LONG_REPLY`], in the outbox of the player's own client.
+    long_room: Arc<Semaphore>,
     overflow: Arc<Notify>,
     writer: Arc<OnceLock<Weak<Mutex<dyn Write + Send>>>>,
     /// Wakes the client's task.
@@ -165,13 +169,16 @@ pub type Queued = (String, OwnedSemaphorePermit);
 
 impl Outbox {
     pub fn new(json: Json) -> (Self, mpsc::UnboundedReceiver<Queued>) {
-        Self::with_room(json, MAX_BACKLOG)
+        let (outbox, replies) = Self::with_room(json, MAX_BACKLOG);
+        outbox.long_room.add_permits(1);
+        (outbox, replies)
     }
 
     pub fn with_room(json: Json, bytes: usize) -> (Self, mpsc::UnboundedReceiver<Queued>) {
         let (queue, replies) = mpsc::unbounded_channel();
         let (overflow, writer, unsent, last_word) = Default::default();
-        (Self { json, queue, room: Arc::new(Semaphore::new(bytes)), overflow, writer, unsent, last_word }, replies)
+        let [room, long_room] = [bytes, 0].map(|permits| Arc::new(Semaphore::new(permits)));
+        (Self { json, queue, room, long_room, overflow, writer, unsent, last_word }, replies)
     }
 
     /// It waits here until it is sent. Once one reply has not fitted, none is taken, so that the client never sees a gap.
@@ -180,10 +187,16 @@ impl Outbox {
     }
 
     pub fn push_text(&self, json: String) {
-        match self.room.clone().try_acquire_many_owned(json.len().try_into().unwrap_or(u32::MAX)) {
+        let room = if json.len() > LONG_REPLY && self.long_room.available_permits() > 0 {
+            self.long_room.clone().try_acquire_owned()
+        } else {
+            self.room.clone().try_acquire_many_owned(json.len().try_into().unwrap_or(u32::MAX))
+        };
+        match room {
             Ok(room) => _ = self.queue.send((json, room)),
             Err(_) => {
                 self.room.close();
+                self.long_room.close();
                 self.overflow.notify_one();
             }
         }
@@ -260,6 +273,21 @@ mod tests {
         [MAX_BACKLOG / 2, MAX_BACKLOG / 2, 1].into_iter().for_each(|len| outbox.push(reply(len)));
         outbox.overflowed().await;
         assert_eq!(replies.len(), 1);
+    }
+
+    #[tokio::test]
+    async fn one_reply_at_a_time_may_be_longer_than_the_whole_backlog() {
+        let (outbox, mut replies) = Outbox::new(Json::of::<protocol::Opaque>());
+        let push = |lengths: &[usize]| lengths.iter().for_each(|&len| outbox.push_text("x".repeat(len)));
+        for long in [MAX_BACKLOG - 1, MAX_BACKLOG + 1, 5 * MAX_BACKLOG] {
+            push(&[100, long, 100]);
+            assert_eq!(std::iter::from_fn(|| replies.try_recv().ok()).count(), 3);
+        }
+        push(&[2 * MAX_BACKLOG, 2 * MAX_BACKLOG, 1]);
+        outbox.overflowed().await;
+        assert!(replies.try_recv().is_ok());
+        push(&[2 * MAX_BACKLOG]);
+        assert!(replies.is_empty(), "none follows a gap");
     }
 
     #[tokio::test]

@@ -13,7 +13,7 @@ use ts_rs::TS;
 use wire::{CellId, Hash, PlayerId, encode};
 
 use crate::decide::{nameable, require, sayable};
-use crate::legacy::{ANSWER_CARDS, READ_COUNTS, SEALED_LETTERS, UPDATE_CARDS};
+use crate::legacy::{ANSWER_CARDS, READ_COUNTS, SEALED_LETTERS, SEALED_REPEATS, UPDATE_CARDS};
 use crate::limits::{MAX_CORRESPONDENTS, MAX_LETTERS, MAX_MAIL};
 use crate::receipts::{Novelty, Receipt, Receipts, Thread, beyond_dates};
 use crate::{Action, Breach};
@@ -156,6 +156,14 @@ impl Mailboxes {
         }
     }
 
+    fn filed_in(&self, thread: Thread) -> &[Letter] {
+        match self.friends.get(&thread.owner).into_iter().flatten().find(|it| it.player == thread.friend) {
+            Some(friend) if thread.is_own => &friend.sent,
+            Some(friend) => &friend.received,
+            None => &[],
+        }
+    }
+
     fn file(
         &mut self,
         rules: u16,
@@ -169,8 +177,18 @@ impl Mailboxes {
         if !letter.text.is_empty() && !is_sealed {
             sayable(&letter.text)?;
         }
-        let (Thread { owner, friend: player, is_own }, receipt) = (thread, Receipt::of(letter, nonce));
-        match self.receipts.novelty(thread, receipt) {
+        let (Thread { owner, friend: player, is_own }, mut receipt) = (thread, Receipt::of(letter, nonce));
+        let mut letter = letter.clone();
+        let novelty = if rules >= SEALED_REPEATS {
+            let filed = self.filed_in(thread);
+            let novelty = self.receipts.novelty_among(thread, filed, &letter, nonce);
+            letter.set_apart_from(filed);
+            receipt = receipt.made_final();
+            novelty
+        } else {
+            self.receipts.novelty(thread, receipt)
+        };
+        match novelty {
             Novelty::New => {}
             Novelty::Repeat => return Ok(()),
             Novelty::Unsure => return Err(Breach::LetterTooOld),
@@ -200,7 +218,7 @@ impl Mailboxes {
             surplus = surplus.min(*read) * adds;
             (*read, *unread) = (*read - surplus, *unread + adds);
         }
-        *letters = [&letters[surplus..written], std::slice::from_ref(letter)].concat();
+        *letters = [&letters[surplus..written], std::slice::from_ref(&letter)].concat();
         if !is_own {
             let id = if is_counted { self.receipts.id_for(thread, receipt) } else { letter.sent };
             (friend.name, friend.ids) = (name.into(), [&friend.ids[surplus..written], &[id]].concat());

@@ -3,6 +3,9 @@
 //! A letter leaves a receipt, by which a repeat is known. When there are too many, the oldest are blurred into spans of
 //! the times that they were sent. A letter outside the spans is still certainly new, whatever its writer's clock has done.
 //! Of one inside them nobody can tell, and it is neither filed nor confirmed.
+//!
+//! A letter that was posted before there were seals is sealed when it is repeated, and then has another receipt. It is known by
+//! its unsealed twin while the mailbox has that. Afterwards only its date is left, and again nobody can tell.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,6 +23,8 @@ const MAX_THREADS: usize = 4 * MAX_MAIL;
 const MAX_SPANS: usize = 8;
 /// From here to twice as much, a number is no likely date, and JSON still holds it exactly.
 const BEYOND_DATES: u64 = 1 << 52;
+/// Ends the digest of each receipt from rules 21 on, whose letter cannot come again in another form.
+const FINAL: [u8; 2] = [0xf1, 0x9a];
 
 pub(crate) fn beyond_dates(hash: u64) -> u64 {
     BEYOND_DATES + hash % BEYOND_DATES
@@ -43,6 +48,11 @@ pub(crate) struct Receipt {
 impl Receipt {
     pub fn of(letter: &Letter, nonce: Option<u64>) -> Self {
         Self { sent: letter.sent, digest: Hash::of(&encode(&(letter, nonce))).0.as_chunks().0[0] }
+    }
+
+    pub fn made_final(mut self) -> Self {
+        self.digest[6..].copy_from_slice(&FINAL);
+        self
     }
 }
 
@@ -76,6 +86,24 @@ impl Receipts {
             Novelty::Unsure
         } else {
             Novelty::New
+        }
+    }
+
+    /// From rules 21 on. `filed` are the letters that the thread still has.
+    pub fn novelty_among(&self, thread: Thread, filed: &[Letter], letter: &Letter, nonce: Option<u64>) -> Novelty {
+        let receipt = Receipt::of(letter, nonce);
+        let exact = self.threads.get(&thread).into_iter().flat_map(|kept| &kept.exact);
+        let of_that_date = Vec::from_iter(exact.filter(|it| it.sent == letter.sent).copied());
+        let is_its_twin = |it: &Letter| letter.may_be_sealed_from(it) && of_that_date.contains(&Receipt::of(it, nonce));
+        if of_that_date.contains(&receipt.made_final()) || filed.iter().any(is_its_twin) {
+            return Novelty::Repeat;
+        }
+        let may_have_lost_its_twin = letter.is_sealed()
+            && of_that_date.iter().any(|it| !it.digest.ends_with(&FINAL))
+            && filed.iter().filter(|it| it.sent == letter.sent).count() < of_that_date.len();
+        match self.novelty(thread, receipt) {
+            Novelty::New if may_have_lost_its_twin => Novelty::Unsure,
+            novelty => novelty,
         }
     }
 

@@ -20,6 +20,12 @@ pub enum Error {
     OtherVersion { path: PathBuf, version: u16 },
     #[error("{} would tell another history here: {cause}. {USE_ITS_RELEASE}", path.display())]
     OtherRules { path: PathBuf, cause: OtherRules },
+    #[error(
+        "this update needs {} MB free in {}: {cause}. Nothing was changed, so the earlier release still opens that folder",
+        bytes.div_ceil(1_000_000),
+        path.display()
+    )]
+    NoRoomToUpdate { path: PathBuf, bytes: usize, cause: io::Error },
     #[error("{} is damaged or cut short. Nothing was changed. Use another copy of it, or leave it out", .0.display())]
     DamagedSource(PathBuf),
     #[error("{} is neither a backup nor the data folder of a world. Nothing was changed", .0.display())]
@@ -52,7 +58,7 @@ impl Error {
     /// Whether the same thing may well work once the owner has made some room.
     pub fn is_disk_full(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
-        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+        matches!(self, Self::Io { cause, .. } | Self::NoRoomToUpdate { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
     }
 }
 

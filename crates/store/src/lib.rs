@@ -54,7 +54,7 @@ pub use error::Error;
 pub use folder::{Dht, Discovery, Folder, Profile, finish_founding, left_of_a_world, read_identity, read_profile};
 pub use guard::{CounterFile, Hardware, MarkFile, Marks, Outside};
 pub use loan::Loan;
-pub use log::{Log, News, Tail, read_whole};
+pub use log::{Log, News, Tail, read_whole, try_room_for_update};
 pub use quota::{limit_to_follow, taken_by_folder};
 pub use records::Records;
 pub use seed::Seed;

@@ -21,7 +21,7 @@ pub struct Lease {
 #[derive(Clone, Debug)]
 pub enum Grant {
     Pmp(crab_nat::PortMapping),
-    Upnp { service: igd_next::Gateway, is_permanent: bool },
+    Upnp { service: super::service::Service, is_permanent: bool },
 }
 
 impl Lease {

@@ -9,6 +9,7 @@
 mod lease;
 mod pmp;
 mod search;
+mod service;
 #[cfg(test)]
 mod tests;
 mod upnp;
@@ -158,7 +159,7 @@ impl Router {
         else {
             bail!("this peer does not listen on IPv4");
         };
-        Ok(Self { gateway, search: igd_next::SearchOptions::default().broadcast_address, inside })
+        Ok(Self { gateway, search: search::MULTICAST, inside })
     }
 
     /// Asks for `port`, which the router may not grant. `held` is its last lease.

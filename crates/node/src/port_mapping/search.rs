@@ -1,24 +1,23 @@
 //! Finding the UPnP services that may lead to the internet. Everything here blocks.
 //!
-//! `igd_next` takes the first box that answers, and its first service. A spare router that only serves Wi-Fi often answers
+//! The first box that answers may not be the one, nor its first service. A spare router that only serves Wi-Fi often answers
 //! sooner than the real one, and a DSL router may list an unused connection before the one that is up.
 
-use std::collections::{BTreeSet, HashMap};
-use std::io::Read;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use igd_next::Gateway;
 use url::Url;
 use xmltree::Element;
 
 use super::Router;
+use super::service::{Service, fetch_xml, text_of};
 
+pub const MULTICAST: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(239, 255, 255, 250)), 1900);
 /// A router may wait up to three seconds before it answers.
 const SEARCH: Duration = Duration::from_secs(4);
 const FETCH: Duration = Duration::from_secs(2);
-const MAX_DESCRIPTION_BYTES: u64 = 64 * 1024;
 /// Boxes that are asked beside the default gateway.
 const MAX_OTHERS: usize = 4;
 const DEVICE: &str = "urn:schemas-upnp-org:device:InternetGatewayDevice:1";
@@ -29,7 +28,7 @@ const SERVICES: [&str; 3] = [
 ];
 
 /// The default gateway's services. If it has none, those of other boxes, since a router may answer from a second address.
-pub fn services(router: Router) -> Result<Vec<Gateway>> {
+pub fn services(router: Router) -> Result<Vec<Service>> {
     let socket = UdpSocket::bind((*router.inside.ip(), 0))?;
     for target in [DEVICE].iter().chain(&SERVICES) {
         let host = router.search;
@@ -67,44 +66,21 @@ fn address_of(page: &Url) -> Option<SocketAddr> {
     Some(SocketAddr::new(ip, page.port_or_known_default()?))
 }
 
-fn described_at(addr: SocketAddr, page: &Url) -> Result<Vec<Gateway>> {
-    let request = attohttpc::get(page).proxy_settings(attohttpc::ProxySettings::builder().build());
-    let response = request.follow_redirects(false).connect_timeout(FETCH).timeout(FETCH).send()?;
-    let mut description = Vec::new();
-    response.split().2.take(MAX_DESCRIPTION_BYTES).read_to_end(&mut description)?;
-    // The parser recurses, and a real description nests under ten deep.
-    let tags = description.iter().filter(|byte| **byte == b'<').count();
-    ensure!(tags < 1000, "its description is too long");
-    let root = Element::parse(&description[..])?;
+fn described_at(addr: SocketAddr, page: &Url) -> Result<Vec<Service>> {
+    let root = fetch_xml(attohttpc::get(page), FETCH)?;
     let base = text_of(&root, "URLBase").and_then(|base| Url::parse(&base).ok()).unwrap_or_else(|| page.clone());
     let (mut pending, mut services) = (vec![&root], Vec::new());
     while let Some(element) = pending.pop() {
         pending.extend(element.children.iter().rev().filter_map(|child| child.as_element()));
-        services.extend(connection(element, &base).filter(|it| it.addr.ip() == addr.ip()));
+        services.extend(
+            connection(element, &base).filter(|it| address_of(&it.control).is_some_and(|at| at.ip() == addr.ip())),
+        );
     }
     Some(services).filter(|services| !services.is_empty()).context("it is no router")
 }
 
-fn connection(service: &Element, base: &Url) -> Option<Gateway> {
-    let service_type = text_of(service, "serviceType").filter(|kind| SERVICES.contains(&kind.as_str()))?;
-    let control = base.join(&text_of(service, "controlURL")?).ok()?;
-    Some(Gateway {
-        addr: address_of(&control)?,
-        root_url: base.path().into(),
-        control_url: control.into(),
-        control_schema_url: String::new(),
-        control_schema: standard_arguments(),
-        service_type,
-    })
-}
-
-fn text_of(element: &Element, child: &str) -> Option<String> {
-    Some(element.get_child(child)?.get_text()?.trim().into())
-}
-
-fn standard_arguments() -> HashMap<String, Vec<String>> {
-    let mapping = ["RemoteHost", "ExternalPort", "Protocol"];
-    let terms = ["InternalPort", "InternalClient", "Enabled", "PortMappingDescription", "LeaseDuration"];
-    let actions = [("AddPortMapping", [&mapping[..], &terms].concat()), ("DeletePortMapping", mapping.to_vec())];
-    actions.map(|(action, names)| (action.into(), names.iter().map(|name| format!("New{name}")).collect())).into()
+fn connection(service: &Element, base: &Url) -> Option<Service> {
+    let listed = text_of(service, "serviceType")?;
+    let kind = SERVICES.into_iter().find(|&kind| kind == listed)?;
+    Some(Service { kind, control: base.join(&text_of(service, "controlURL")?).ok()? })
 }

@@ -66,6 +66,19 @@ async fn upnp_is_tried_where_there_is_no_nat_pmp() {
     assert!(asked.try_iter().any(|body| body.contains(">UDP<") && body.contains("<NewInternalPort>7470<")));
 }
 
+#[test]
+fn so_it_is_where_the_environment_names_a_proxy() {
+    let proxy = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let url = format!("http://{}", proxy.local_addr().unwrap());
+    spawn(move || proxy.incoming().for_each(drop));
+    // The environment is shared by all of a process's tests.
+    let mut test = std::process::Command::new(std::env::current_exe().unwrap());
+    test.arg("upnp_is_tried_where_there_is_no_nat_pmp").env_remove("no_proxy").env_remove("NO_PROXY");
+    let said = test.env("http_proxy", &url).env("HTTP_PROXY", &url).output().unwrap().stdout;
+    let said = String::from_utf8_lossy(&said);
+    assert!(said.contains("ok. 1 passed"), "{said}");
+}
+
 #[tokio::test]
 async fn a_router_may_take_three_seconds_to_show_itself() {
     let (router, ssdp) = router();

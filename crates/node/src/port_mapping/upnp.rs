@@ -4,17 +4,15 @@ use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use igd_next::PortMappingProtocol::UDP;
-use igd_next::{AddPortError, Gateway};
 
 use super::lease::{Grant, Lease};
+use super::service::{Fault, Service};
 use super::{LEASE, RENEWAL, Router, SecondRouter, search};
 
 /// The outside ports that are tried, where other machines have taken some.
 const PORTS: usize = 16;
 /// More mappings than a home router holds.
 const MAX_LISTED: u32 = 1024;
-const DESCRIPTION: &str = "Driftmoor";
 
 /// Asks for `port`, or one soon after it. `held` is this router's last lease.
 pub fn map(router: Router, port: u16, held: Option<&Lease>) -> Result<Lease> {
@@ -36,13 +34,13 @@ pub fn map(router: Router, port: u16, held: Option<&Lease>) -> Result<Lease> {
     Err(failures.into_iter().min_by_key(is_unused).expect("a search that finds nothing fails"))
 }
 
-fn map_by(service: &Gateway, router: Router, first_port: u16, held: Option<&Lease>) -> Result<Lease> {
-    let ip = super::public(service.get_external_ip()?)?;
+fn map_by(service: &Service, router: Router, first_port: u16, held: Option<&Lease>) -> Result<Lease> {
+    let ip = super::public(service.external_ip()?)?;
     for port in (first_port..=u16::MAX).take(PORTS) {
         match add(service, port, router.inside) {
             Ok(is_permanent) => return Ok(granted(service, router, (ip, port), is_permanent)),
-            Err(AddPortError::PortInUse) => {}
-            Err(error) => return Err(error.into()),
+            Err(error) if Fault::PORT_TAKEN.is(&error) => {}
+            Err(error) => return Err(error),
         }
         if let Some(lease) = if_ours(service, router, (ip, port), held.filter(|held| held.outside.port() == port)) {
             return Ok(lease);
@@ -52,7 +50,7 @@ fn map_by(service: &Gateway, router: Router, first_port: u16, held: Option<&Leas
 }
 
 /// Some routers call a port taken even to its holder. Their list says whose it is. Without a list, it is ours while our lease runs.
-fn if_ours(service: &Gateway, router: Router, (ip, port): (IpAddr, u16), held: Option<&Lease>) -> Option<Lease> {
+fn if_ours(service: &Service, router: Router, (ip, port): (IpAddr, u16), held: Option<&Lease>) -> Option<Lease> {
     let listed = is_listed_as_ours(service, port, router.inside);
     let kept = |held: &Lease| Lease { outside: SocketAddr::new(ip, port), ..held.clone() };
     match (listed, held) {
@@ -62,7 +60,7 @@ fn if_ours(service: &Gateway, router: Router, (ip, port): (IpAddr, u16), held: O
         }
         (_, Some(held)) if held.time_left() > LEASE / 2 => Some(kept(held)),
         (Some(true), _) => {
-            let renewed = service.remove_port(UDP, port).ok().and_then(|()| add(service, port, router.inside).ok());
+            let renewed = service.remove(port).ok().and_then(|()| add(service, port, router.inside).ok());
             renewed.map(|is_permanent| granted(service, router, (ip, port), is_permanent)).or(held.map(kept))
         }
         // It can be had again once it has lapsed, and the router's clock may be a little behind ours.
@@ -70,37 +68,31 @@ fn if_ours(service: &Gateway, router: Router, (ip, port): (IpAddr, u16), held: O
     }
 }
 
-fn granted(service: &Gateway, router: Router, outside: (IpAddr, u16), is_permanent: bool) -> Lease {
+fn granted(service: &Service, router: Router, outside: (IpAddr, u16), is_permanent: bool) -> Lease {
     Lease::new(router, outside.into(), LEASE, Grant::Upnp { service: service.clone(), is_permanent })
 }
 
 /// Says whether the mapping is permanent.
-fn add(service: &Gateway, port: u16, inside: SocketAddrV4) -> Result<bool, AddPortError> {
-    match add_for(LEASE, service, port, inside) {
-        Err(AddPortError::OnlyPermanentLeasesSupported) => {
-            add_for(Duration::ZERO, service, port, inside).map(|()| true)
-        }
+fn add(service: &Service, port: u16, inside: SocketAddrV4) -> Result<bool> {
+    match service.add(port, inside, LEASE) {
+        Err(error) if Fault::ONLY_PERMANENT.is(&error) => service.add(port, inside, Duration::ZERO).map(|()| true),
         added => added.map(|()| false),
     }
 }
 
-fn add_for(time: Duration, service: &Gateway, port: u16, inside: SocketAddrV4) -> Result<(), AddPortError> {
-    service.add_port(UDP, port, inside.into(), time.as_secs() as u32, DESCRIPTION)
-}
-
 /// `None` if the router does not list that port.
-fn is_listed_as_ours(service: &Gateway, port: u16, inside: SocketAddrV4) -> Option<bool> {
-    let mut listed = (0..MAX_LISTED).map_while(|index| service.get_generic_port_mapping_entry(index).ok());
-    let entry = listed.find(|it| (it.external_port, it.protocol) == (port, UDP))?;
-    Some((entry.internal_client, entry.internal_port) == (inside.ip().to_string(), inside.port()))
+fn is_listed_as_ours(service: &Service, port: u16, inside: SocketAddrV4) -> Option<bool> {
+    let mut listed = (0..MAX_LISTED).map_while(|index| service.mapping(index).ok());
+    let entry = listed.find(|it| it.is_udp && it.port == port)?;
+    Some(entry.inside == inside.to_string())
 }
 
 /// Says whether no mapping of ours is left. A router that has rebooted may have given the port to another machine.
-pub fn remove(service: &Gateway, port: u16, inside: SocketAddrV4, is_permanent: bool) -> bool {
-    let renewed = add_for(if is_permanent { Duration::ZERO } else { LEASE }, service, port, inside);
+pub fn remove(service: &Service, port: u16, inside: SocketAddrV4, is_permanent: bool) -> bool {
+    let renewed = service.add(port, inside, if is_permanent { Duration::ZERO } else { LEASE });
     let is_anothers =
-        matches!(renewed, Err(AddPortError::PortInUse)) && is_listed_as_ours(service, port, inside) != Some(true);
-    is_anothers || service.remove_port(UDP, port).is_ok()
+        renewed.is_err_and(|it| Fault::PORT_TAKEN.is(&it)) && is_listed_as_ours(service, port, inside) != Some(true);
+    is_anothers || service.remove(port).is_ok()
 }
 
 #[cfg(test)]

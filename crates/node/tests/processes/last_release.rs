@@ -9,7 +9,7 @@ use wire::{Contact, Invite};
 
 use crate::Client;
 use crate::scribe::logbook;
-use crate::world::{World, copy_folder, eventually, fresh, save};
+use crate::world::{World, copy_folder, eventually, fresh, save, within};
 
 const SAID: [&str; 2] = ["by the last release", "after the backup"];
 
@@ -54,6 +54,26 @@ async fn its_folder_plays_on_and_its_invite_admits() {
     let invite = Invite { contacts: vec![Contact::new(identity.id(), profile.listen)], ..invite };
     let guest = world.add(&["join", &invite.to_string()]).await;
     assert_eq!(fresh(world.client(guest)).await.view.chat[0].text, SAID[0]);
+}
+
+#[tokio::test]
+async fn its_folder_is_left_as_it_was_while_the_disk_has_no_room_for_the_update() {
+    let world = World::empty();
+    let folder = world.folder(0);
+    copy_folder(&released("folder"), &folder);
+    let run = world.command(0, &["run"]);
+    let run = run.as_std();
+    // The key and the profile would fit.
+    let mut cramped = tokio::process::Command::new("sh");
+    cramped.args(["-c", "ulimit -f 40; exec \"$@\"", "sh"]).arg(run.get_program()).args(run.get_args());
+    cramped.envs(run.get_envs().filter_map(|(name, value)| Some((name, value?)))).kill_on_drop(true);
+    let ended = within("the refusal", cramped.output()).await.unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(!ended.status.success() && said.contains("this update needs 1 MB free"), "{said}");
+    for file in fs::read_dir(&folder).unwrap().map(|it| it.unwrap()).filter(|it| it.file_name() != store::LOCK_FILE) {
+        let before = fs::read(released("folder").join(file.file_name())).ok();
+        assert!(fs::read(file.path()).ok() == before, "{file:?} has changed");
+    }
 }
 
 #[tokio::test]

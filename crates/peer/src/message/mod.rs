@@ -148,6 +148,7 @@ impl Message {
                 | RouteTalk::Checked(..)
                 | RouteTalk::Afar(..)
                 | RouteTalk::Stalled(_)
+                | RouteTalk::NotStalled
                 | RouteTalk::WhyStalled => Needs::Admission,
             },
             Self::Feed(_, talk) => match talk {

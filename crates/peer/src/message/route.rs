@@ -116,6 +116,8 @@ pub(crate) enum RouteTalk {
     Checked(Box<Assertion>, bool),
     /// From a signpost: who coordinates? Directions will do.
     WhichWay,
+    /// The coordinator's answer to `WhyStalled`: only the asker's replica is behind.
+    NotStalled,
 }
 
 /// What a player does not take from one voter alone.

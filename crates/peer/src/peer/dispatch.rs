@@ -283,7 +283,8 @@ impl Peer {
                 is_hearsay.then(|| env.routes.on_directions(&mut env.net, cell));
             }
             Message::Route(cell, RouteTalk::NotHere) => env.routes.on_not_here(&mut env.net, cell, from.id),
-            Message::Route(cell, RouteTalk::WhyStalled) => host.explain_stall(&mut env.net, from, cell),
+            Message::Route(cell, RouteTalk::WhyStalled) => host.on_why_stalled(&mut env.net, from, cell),
+            Message::Route(cell, RouteTalk::NotStalled) => host.on_not_stalled(env.net.now, from.id, cell),
             Message::Route(cell, RouteTalk::Stalled(stall)) => {
                 host.on_stalled(&env.net, from.id, cell, &stall);
                 env.routes.on_stalled(env.net.now, cell, from.id, *stall)

@@ -101,6 +101,8 @@ struct Open {
     was_put_off: bool,
     /// It has had to wait here for an earlier action.
     was_held_back: bool,
+    /// Its last copy may have reached the coordinator before the avatar did.
+    has_outrun: bool,
     /// When to turn to the voters.
     complain_at: Time,
     /// The standby has had a copy since it was last sent.
@@ -291,6 +293,7 @@ impl Actions {
                     doubted: false,
                     was_put_off: false,
                     was_held_back: false,
+                    has_outrun: false,
                     complain_at: Time::NEVER,
                     is_hedged: false,
                     is_unacknowledged: false,
@@ -419,6 +422,20 @@ impl Actions {
         }
     }
 
+    /// The coordinator of `cell` does not have the avatar yet. Its voters' receipts can bring a traveller there sooner.
+    pub fn on_outrun(&mut self, cell: CellId) {
+        for open in self.open.values_mut().filter(|it| it.sent.is_some() && it.put_to[0] == Some(cell)) {
+            open.has_outrun = true;
+        }
+    }
+
+    /// Now it has.
+    pub fn on_caught_up(&mut self) {
+        for open in self.open.values_mut().filter(|it| it.has_outrun) {
+            open.sent = None;
+        }
+    }
+
     /// There is a new coordinator, or a new cell, that has seen none of them.
     pub fn send_afresh(&mut self) {
         self.open.values_mut().for_each(|open| open.sent = None);
@@ -494,7 +511,7 @@ impl Actions {
                 let is_once = self.pace.is_heavy && !crossing && open.put_to[0].is_none();
                 let left =
                     if is_once { env.routes.request_once(&mut env.net, cell, act) } else { env.request(cell, act) };
-                open.is_hedged = false;
+                (open.is_hedged, open.has_outrun) = (false, false);
                 if open.sent.is_none() || !left {
                     open.complain_at = now + COMPLAIN_AFTER + 2 * env.net.slowness();
                 }

@@ -18,6 +18,12 @@ impl Player {
         if concerned && !self.mind_era(env, from, cell, &answer) {
             return;
         }
+        if let (Answer::Elsewhere(other), Some(lead)) = (&answer, self.lead)
+            && lead.cell == cell
+            && other.as_ref().is_none_or(|(other, _)| other.crossings < lead.crossings)
+        {
+            self.actions.on_outrun(cell);
+        }
         match answer {
             Answer::Beside(greeting) => self.beginning.on_greeting(env, from, cell, greeting),
             Answer::Outcome(key, saved @ Outcome::Saved { .. }) if self.actions.was_put_to(key, cell) => {
@@ -94,6 +100,7 @@ impl Player {
                 }
                 self.actions.ids.last = self.actions.ids.last.max(reply.last_action);
                 self.actions.ids.knows_the_avatars = true;
+                self.actions.on_caught_up();
                 env.routes.learn(&mut env.net, cell, from, reply.hint.clone());
                 let same = |(_, waiting, _): &&(_, Box<SessionReply>, _)| waiting.crossings == reply.crossings;
                 let earlier =

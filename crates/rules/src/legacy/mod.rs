@@ -41,6 +41,8 @@ pub(crate) const UPDATE_CARDS: u16 = 19;
 pub(crate) const ANSWER_CARDS: u16 = 20;
 /// From these on, a mailbox takes sealed letters.
 pub(crate) const SEALED_LETTERS: u16 = 20;
+/// From these on, a mailbox does not take the sealed repeat of an unsealed letter for a new one.
+pub(crate) const SEALED_REPEATS: u16 = 21;
 /// From these on, a workshop keeps the input of each item that it has finished.
 pub(crate) const SPENT_INPUTS: u16 = 20;
 /// From these on, a stall sells stock of its price's own kind.

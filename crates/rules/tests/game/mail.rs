@@ -223,3 +223,69 @@ fn no_unread_letter_is_pushed_out_though_a_coordinator_logs_each_unjudged() {
     taken.retain(|it| cell.receive(ADA, BOB, &from("Ada", it.clone())).is_ok());
     assert_eq!((taken.len(), received(&cell)), (MAX_LETTERS, taken));
 }
+
+/// Ada's letter to Bob as a release without seals posts it, and as a later one does.
+fn unsealed_and_sealed(sent: u64, text: &str, nonce: u64) -> [Action; 2] {
+    let unsealed = Action::Letter { name: "Ada".into(), letter: letter(sent, text), nonce: Some(nonce) };
+    let sealed = game::Game::seal(&Driftmoor, wire::encode(&unsealed), &seal()).unwrap();
+    [unsealed, wire::decode(&sealed).unwrap()]
+}
+
+fn seal() -> wire::Seal {
+    let identity = wire::Identity::from_secret([1; 32]);
+    wire::Seal::between(&identity, identity.id()).unwrap()
+}
+
+/// Bob has had this many letters, dated and numbered from 0, before there were seals.
+fn updated_after(letters: u64) -> Cell {
+    let mut island = under(19, || Island::at(6));
+    for sent in 0..letters {
+        island.cell.receive(ADA, BOB, &unsealed_and_sealed(sent, "hello", sent)[0]).unwrap();
+    }
+    island.take_up_the_base();
+    island.cell
+}
+
+#[test]
+fn a_letter_that_is_repeated_after_the_update_is_confirmed_and_takes_no_second_place() {
+    for letters in [1, MAX_LETTERS as u64] {
+        let mut cell = updated_after(letters);
+        let before = received(&cell);
+        for sent in 0..letters {
+            assert_eq!(cell.receive(ADA, BOB, &unsealed_and_sealed(sent, "hello", sent)[1]), Ok(()));
+        }
+        assert_eq!(received(&cell), before);
+    }
+}
+
+#[test]
+fn nor_does_it_come_again_once_it_was_thrown_away_or_pushed_out() {
+    let (mut forgetful, mut busy) = (updated_after(1), updated_after(1));
+    forgetful.receive(BOB, BOB, &Action::Forget { friend: ADA }).unwrap();
+    for sent in 1..=MAX_LETTERS as u64 {
+        show_all(&mut busy);
+        busy.receive(ADA, BOB, &unsealed_and_sealed(sent, "hello", sent)[1]).unwrap();
+    }
+    for mut cell in [forgetful, busy] {
+        let before = cell.friends_of(BOB);
+        assert_eq!(cell.receive(ADA, BOB, &unsealed_and_sealed(0, "hello", 0)[1]), Err(Breach::LetterTooOld));
+        assert_eq!(cell.friends_of(BOB), before);
+    }
+}
+
+#[test]
+fn another_letter_of_the_same_date_arrives_once() {
+    let mut cell = updated_after(1);
+    for _ in 0..2 {
+        cell.receive(ADA, BOB, &unsealed_and_sealed(0, "hello", 9)[1]).unwrap();
+        cell.receive(ADA, BOB, &unsealed_and_sealed(0, "goodbye", 0)[1]).unwrap();
+    }
+    assert_eq!(received(&cell).len(), 3);
+
+    // Among letters from after the update, a clock that stands still does no harm.
+    let mut cell = updated_after(0);
+    for nonce in 0..3 * MAX_LETTERS as u64 {
+        cell.receive(ADA, BOB, &unsealed_and_sealed(0, "hello", nonce)[1]).unwrap();
+        show_all(&mut cell);
+    }
+}

@@ -392,6 +392,26 @@ pub(crate) fn image(records: Vec<(Key, Bytes)>) -> io::Result<Vec<u8>> {
     snapshot(Salt::draw()?, &wire::encode(&puts(records)))
 }
 
+/// Fails if the log has an earlier format, and the disk lacks the room to write it again in ours. It changes nothing.
+pub fn try_room_for_update(folder: &Path) -> Result<(), Error> {
+    let is_current = |file: File| match Header::read(&file)? {
+        Header::Sound(salt) => salt.is_current_in(&file),
+        _ => Ok(true),
+    };
+    // Whatever else is wrong with the log is for `Log::open` to deal with.
+    if File::open(folder.join(LOG_FILE)).and_then(is_current).unwrap_or(true) {
+        return Ok(());
+    }
+    let Ok(records) = read_whole(folder) else { return Ok(()) };
+    let draft = draft_path(folder);
+    let mut bytes = image(Vec::from_iter(records.0)).at(&draft)?;
+    // For the first commits, and the small files.
+    bytes.resize(bytes.len() + 2 * ROOM_AHEAD, 0);
+    let written = files::write(&draft, &bytes).and_then(|file| file.sync_data());
+    files::if_found(fs::remove_file(&draft)).at(&draft)?;
+    written.map_err(|cause| Error::NoRoomToUpdate { path: folder.to_owned(), bytes: bytes.len(), cause })
+}
+
 fn puts(records: impl IntoIterator<Item = (Key, Bytes)>) -> Vec<Edit> {
     records.into_iter().map(|(key, value)| Edit::Put(key, value)).collect()
 }

@@ -10,7 +10,7 @@ use wire::CellId;
 
 use crate::telling::{Telling, secs};
 
-fn explored(friends: u32, cells: u32, mbit: f32) -> Sim {
+pub fn explored(friends: u32, cells: u32, mbit: f32) -> Sim {
     let each = cells as f32 / friends as f32;
     let mut sim = Sim::story(&format!(
         "duration = '2h'\npeers.online = {friends}\npeers.uplink_mbit = [[1.0, {mbit}]]\n\
@@ -21,7 +21,7 @@ fn explored(friends: u32, cells: u32, mbit: f32) -> Sim {
 }
 
 /// How many cells lack a coordinator whose voters are just these peers.
-fn unsettled(sim: &Sim, peers: &[PeerNo]) -> usize {
+pub fn unsettled(sim: &Sim, peers: &[PeerNo]) -> usize {
     let hosted = peers.iter().flat_map(|&peer| sim.peer(peer).expect("it runs").status().hosted);
     let settled = hosted.filter(|it| it.role == api::Role::Coordinator && it.voters.len() == peers.len());
     (sim.population().world().cells as usize).saturating_sub(settled.count())

@@ -38,6 +38,8 @@ pub(in crate::host) struct Pulse {
     looked_at: Option<Time>,
     /// Another member's account of the stall, and when that came.
     told: Option<Box<(Stall, Time)>>,
+    /// Until when it believes a coordinator who has said that the cell saves.
+    reassured_until: Time,
     /// It has heard from a working group since this peer last was away, so its configuration is the latest.
     pub is_in_touch: bool,
     /// Since it last had a coordinator, there was a time when it heard no member. They may have gone on without it.
@@ -101,7 +103,7 @@ impl Replica {
 
     /// For this peer's owner. Others are told only what it sees for itself, so that no account goes round for ever.
     fn best_account(&self, net: &Net) -> Option<Stall> {
-        let own = self.stall(net)?;
+        let own = self.stall(net).filter(|it| it.cause != Cause::Unknown || net.now >= self.pulse.reassured_until)?;
         let told = self.told(net).filter(|_| own.cause == Cause::Unknown);
         // Until the others have had time to answer, it is too early to say that the cause is unknown.
         let asking = OVERDUE..OVERDUE + ANSWER_WITHIN;
@@ -190,6 +192,25 @@ impl Host {
             && replica.told(net).is_none_or(|known| known.weight() <= stall.weight())
         {
             replica.pulse.told = Some(Box::new((stall.clone(), net.now)));
+        }
+    }
+
+    pub fn on_why_stalled(&self, net: &mut Net, asker: Contact, cell: CellId) {
+        let saves =
+            |it: &Replica| it.group.role() == Role::Coordinator && it.group.is_established() && it.stall(net).is_none();
+        if self.replicas.get(&cell).is_some_and(|it| saves(it)) {
+            net.send(&asker, Message::Route(cell, RouteTalk::NotStalled));
+        } else {
+            self.explain_stall(net, asker, cell);
+        }
+    }
+
+    /// It holds until the answer to the next question is due.
+    pub fn on_not_stalled(&mut self, now: Time, teller: PeerId, cell: CellId) {
+        if self.has_member(cell, teller)
+            && let Some(replica) = self.replicas.get_mut(&cell)
+        {
+            replica.pulse.reassured_until = now + ASK_EVERY + ANSWER_WITHIN;
         }
     }
 
