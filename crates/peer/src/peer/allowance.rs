@@ -152,7 +152,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Bans(BanTalk::Want { .. } | BanTalk::IsApproved(_)) => 400,
         Message::Bans(_) => 100,
         // A whole view, or many events.
-        Message::Route(_, RouteTalk::Peek | RouteTalk::InTransit) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
+        Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
         // A question to each voter.
         Message::Feed(_, FeedTalk::Word(WordTalk::Wanted)) => 100,
         // The same, but a client that reconnects may retry dozens of actions at once.
@@ -175,7 +175,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Copies(CopyTalk::CollectPart { part: Part::Piece(..), .. }) => 2,
         Message::Copies(CopyTalk::CollectPart { part: Part::Index, .. }) => 1000,
         // A look at every replica.
-        Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Clocks { .. }) => 250,
+        Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Clocks { .. } | CopyTalk::SignOfLife { .. }) => 250,
         // The same, or a few dozen questions to pass on.
         Message::Overview(OverviewTalk::Count { .. }) => 100,
         // A lineage to check, and an inventory to hash.

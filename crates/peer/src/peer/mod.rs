@@ -23,10 +23,12 @@ mod outlook;
 mod overview;
 mod questions;
 mod screening;
+mod seen_tables;
 mod signing;
 mod staff;
 mod standing;
 mod succession;
+mod takeover;
 #[cfg(test)]
 pub(crate) mod tests;
 pub(crate) mod trace;
@@ -46,6 +48,8 @@ use self::habit::Habit;
 use self::invites::Requests;
 #[cfg(test)]
 pub(crate) use self::invites::Spared;
+#[cfg(test)]
+pub(crate) use self::seen_tables::SeenTables;
 use crate::admission::{Applicant, BanSync, Gate, Gossip};
 use crate::discovery::{self, DhtUse, HostNames};
 use crate::disk::Waiter;
@@ -85,6 +89,7 @@ pub struct Peer {
     visitor: Option<Box<visitor::Visitor>>,
     announcer: Option<Box<Announcer>>,
     successors: Heard,
+    backups: succession::BackupNews,
     allowances: Allowances,
     applicant: Option<Box<Applicant>>,
     gate: Gate,
@@ -198,6 +203,9 @@ impl Peer {
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
             Input::CellRestored(restored) => self.host.on_restored(&mut self.env, restored),
+            Input::BackupOpened(cells) => self.host.on_backup_opened(now, cells),
+            Input::BirthsWait(why) => self.backups.births_wait = why,
+            Input::BackupFailed(why) => self.backups.failure = why,
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
             Input::GamePanicked(fault) => {
                 self.env.report_fault(fault.cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault)
