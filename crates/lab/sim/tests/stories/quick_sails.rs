@@ -89,27 +89,3 @@ fn a_sail_straight_back_loses_neither_the_view_nor_an_outcome() {
     }
     assert_eq!(slow, []);
 }
-
-#[test]
-fn explore() {
-    let keys = std::env::var("KEYS").unwrap_or_default();
-    let mut sim = Sim::story(&keys);
-    sim.run_for(secs(25));
-    for player in sim.all_but(&[]).into_iter().take(6) {
-        sim.listen_to(player);
-        go_to_the_root(&mut sim, player);
-        let mut all = Vec::new();
-        for pause in [0, 10, 100, 300, 600, 900, 2000].map(Duration::from_millis) {
-            sim.run_for(secs(3));
-            time_to_save(&mut sim, player, Action::Sail { cell: CellId(1) });
-            sim.run_for(pause);
-            let took = time_to_save(&mut sim, player, Action::Sail { cell: CellId(0) });
-            let (landed, said) = (sim.now(), [(); 3].map(|()| sim.send(player, Action::Gather { node: None })));
-            sim.run_for(secs(11));
-            let shown = sim.transcript(player).replies.iter().find(|(at, it)| *at + Duration::from_millis(1) >= landed && matches!(it, Reply::View { scene } if scene.cell == CellId(0))).map(|it| (it.0 - landed).as_millis());
-            let unknown = said.iter().filter(|&&id| sim.outcome(player, id).is_none_or(|it| it == api::Outcome::Unknown)).count();
-            all.push((took.as_millis(), shown.unwrap_or(99999), unknown));
-        }
-        println!("{player:?} {all:?}");
-    }
-}
