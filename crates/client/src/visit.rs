@@ -1,20 +1,21 @@
 //! Playing through a door, as a visitor's page does, for bots and tests. Only doors on plain HTTP can be reached.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::{SinkExt, StreamExt};
 use protocol::Dialect;
-use protocol::visit::{DoorRefusal, FromDoor, PATH, ToDoor};
+use protocol::visit::{DoorRefusal, FromDoor, PART, PATH, PageLogin, ToDoor};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tokio_tungstenite::tungstenite::Message;
-use wire::{Data, DoorUrl, Identity, Invite, Loan, PeerId};
+use wire::{ActionId, Data, DoorUrl, Identity, Invite, Loan, PeerId};
 
 use crate::connection::{Socket, lost, upgrade};
 use crate::{Connection, Error};
@@ -33,7 +34,7 @@ const GONE_SILENT: &str = "the door has gone silent";
 /// Of a proxy's answer.
 const MAX_HEAD: usize = 16 << 10;
 
-/// A player without a peer. Clones share what is remembered from door to door.
+/// A player without a peer. Clones share what is remembered from door to door, and are one login.
 #[derive(Clone)]
 pub struct Visit {
     key: Identity,
@@ -41,11 +42,17 @@ pub struct Visit {
     name: String,
     proxy: Option<SocketAddr>,
     remembered: Arc<Mutex<Remembered>>,
+    /// Tells this login's connections from another's.
+    page: u64,
+    login: Arc<Mutex<PageLogin>>,
 }
 
+#[derive(Default)]
 struct Remembered {
     /// The next to be tried comes first.
     doors: VecDeque<DoorUrl>,
+    /// The caller's own choice. Any other is forgotten if the door in use does not trust it.
+    chosen: Vec<DoorUrl>,
     /// The last that fell silent in use, and when.
     silent: Option<(DoorUrl, Instant)>,
     last_login: u32,
@@ -56,9 +63,13 @@ impl Visit {
     /// It begins at the invite's first door. In a guarded world the key must have [cost work](wire::Admission::find_identity).
     pub fn new(key: Identity, invite: Invite, name: &str) -> Self {
         let doors = invite.doors.iter().filter(|door| door.is_trusted).map(|door| door.url.clone()).collect();
-        let remembered =
-            Arc::new(Mutex::new(Remembered { doors, silent: None, last_login: 0, memory: Data::default() }));
-        Self { key, invite, name: name.into(), proxy: None, remembered }
+        let remembered = Arc::new(Mutex::new(Remembered { doors, ..Remembered::default() }));
+        Self { key, invite, name: name.into(), proxy: None, remembered, page: 0, login: Arc::default() }.reloaded()
+    }
+
+    /// As when its player loads the page again: the next connection logs in anew, and takes over from any other login.
+    pub fn reloaded(self) -> Self {
+        Self { page: RandomState::new().hash_one(self.page), login: Arc::default(), ..self }
     }
 
     /// It calls every door through this HTTP proxy.
@@ -68,7 +79,8 @@ impl Visit {
 
     /// It goes on from an earlier visit: with these doors, in this order, and with what the last one gave it to keep.
     pub fn remembering(self, doors: impl IntoIterator<Item = DoorUrl>, memory: Data) -> Self {
-        *self.remembered() = Remembered { doors: doors.into_iter().collect(), silent: None, last_login: 0, memory };
+        let chosen = Vec::from_iter(doors);
+        *self.remembered() = Remembered { doors: chosen.clone().into(), chosen, memory, ..Remembered::default() };
         self
     }
 
@@ -84,6 +96,10 @@ impl Visit {
 
     fn remembered(&self) -> MutexGuard<'_, Remembered> {
         self.remembered.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn login(&self) -> MutexGuard<'_, PageLogin> {
+        self.login.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Tries each door that it knows or hears of, once.
@@ -129,6 +145,15 @@ impl Visit {
         }
     }
 
+    async fn finds_another_door(self) -> bool {
+        for door in self.doors().iter().skip(1) {
+            if let Ok(Ok(_)) = timeout(SILENCE, self.knock(door)).await {
+                return true;
+            }
+        }
+        false
+    }
+
     fn learn(&self, doors: &[String]) {
         let known = &mut self.remembered().doors;
         for named in doors.iter().rev().filter_map(|url| url.parse().ok()) {
@@ -136,6 +161,12 @@ impl Visit {
                 known.insert(1.min(known.len()), named);
             }
         }
+    }
+
+    fn keep_only(&self, is_trusted: impl Fn(&String) -> bool) {
+        let Remembered { doors: known, chosen, .. } = &mut *self.remembered();
+        let in_use = known.front().cloned();
+        known.retain(|it| Some(it) == in_use.as_ref() || chosen.contains(it) || is_trusted(&it.to_string()));
     }
 
     fn demote(&self, door: &DoorUrl) {
@@ -160,6 +191,8 @@ impl Visit {
                 name: self.name.clone(),
                 last_login,
                 memory,
+                page: Some(self.page),
+                resumes: self.login().resume(),
             }
         };
         say(&mut socket, &visit).await?;
@@ -209,15 +242,20 @@ impl Visit {
         replies: &mpsc::UnboundedSender<Result<Message, Error>>,
     ) -> Result<(), Error> {
         let [mut heard, mut pulsed, mut lent] = [Instant::now(); 3];
+        let (mut parts, mut scouting) = (String::new(), JoinSet::new());
         loop {
             let message = tokio::select! {
                 biased;
                 message = socket.next() => message.ok_or_else(|| lost("the door closed it"))?.map_err(lost)?,
                 request = requests.recv() => {
                     let Some(request) = request else { return Ok(()) };
+                    if let Some(id) = action_in(&request) {
+                        self.login().note_action(id);
+                    }
                     socket.send(request).await.map_err(lost)?;
                     continue;
                 }
+                Some(Ok(true)) = scouting.join_next() => return Err(lost("the door has lost the other peers")),
                 () = tokio::time::sleep_until(heard + SILENCE) => return Err(lost(GONE_SILENT)),
             };
             heard = Instant::now();
@@ -228,9 +266,22 @@ impl Visit {
                 pulsed = heard;
                 say(&mut socket, &ToDoor::DoorPulse).await?;
             }
+            let text = message.to_text().unwrap_or_default();
+            if let Some(part) = text.strip_prefix(PART.0) {
+                parts += part;
+                continue;
+            }
+            let message = match text.strip_prefix(PART.1) {
+                Some(last) => Message::text(std::mem::take(&mut parts) + last),
+                None => message,
+            };
             match message.to_text().ok().filter(|text| text.starts_with(r#"{"type":"door_"#)) {
                 Some(text) => {
-                    if let Some(answer) = self.hear(serde_json::from_str(text).map_err(lost)?)? {
+                    let message = serde_json::from_str(text).map_err(lost)?;
+                    if message == FromDoor::DoorCutOff && scouting.is_empty() {
+                        scouting.spawn(self.clone().finds_another_door());
+                    }
+                    if let Some(answer) = self.hear(message)? {
                         say(&mut socket, &answer).await?;
                     }
                 }
@@ -242,24 +293,39 @@ impl Visit {
     fn hear(&self, message: FromDoor) -> Result<Option<ToDoor>, Error> {
         match message {
             FromDoor::DoorAsks { questions } => {
-                let mut remembered = self.remembered();
-                remembered.last_login =
-                    questions.iter().filter_map(|(_, it)| it.login()).fold(remembered.last_login, u32::max);
-                let answer = |question: &wire::Question| question.answer(&self.key).map(|it| Data(it.into()));
+                let (login, mut remembered) = (*self.login(), self.remembered());
+                let logins = questions.iter().filter_map(|(_, it)| it.login()).filter(|&it| login.allows(it));
+                remembered.last_login = logins.fold(remembered.last_login, u32::max);
+                let answer = |question: &wire::Question| {
+                    let is_allowed = question.login().is_none_or(|it| login.allows(it));
+                    question.answer(&self.key).filter(|_| is_allowed).map(|it| Data(it.into()))
+                };
                 return Ok(Some(ToDoor::DoorAnswers {
                     answers: questions.iter().map(|(id, it)| (*id, answer(it))).collect(),
                 }));
             }
-            FromDoor::DoorMemory { memory } => self.remembered().memory = memory,
-            FromDoor::DoorOthers { doors } => self.learn(&doors),
+            FromDoor::DoorMemory(kept) => {
+                self.login().note(&kept);
+                self.remembered().memory = kept.memory;
+            }
+            FromDoor::DoorCount { bytes } => return Ok(Some(ToDoor::DoorCount { bytes })),
+            FromDoor::DoorOthers { doors, expelled, is_complete } => {
+                self.learn(&doors);
+                self.keep_only(|url| if is_complete { doors.contains(url) } else { !expelled.contains(url) });
+            }
             FromDoor::DoorRefuses { why: DoorRefusal::Full | DoorRefusal::Closed, message } => {
                 return Err(Error::Lost(message));
             }
             FromDoor::DoorRefuses { message, .. } => return Err(Error::Declined(message)),
-            FromDoor::DoorWelcome { .. } | FromDoor::DoorPulse => {}
+            FromDoor::DoorWelcome { .. } | FromDoor::DoorCutOff | FromDoor::DoorPulse => {}
         }
         Ok(None)
     }
+}
+
+fn action_in(request: &Message) -> Option<ActionId> {
+    let request: serde_json::Value = serde_json::from_str(request.to_text().ok()?).ok()?;
+    request["id"].as_u64().filter(|_| request["type"] == "act").map(ActionId)
 }
 
 async fn tunnel(proxy: SocketAddr, door: &DoorUrl) -> std::io::Result<TcpStream> {

@@ -239,7 +239,7 @@ impl Group {
         if self.is_suspended && !message.body.is_for_the_suspended() {
             return;
         }
-        if !self.take_incarnations(now, &message) {
+        if !self.take_incarnations(now, sender.id, &message) {
             return;
         }
         if let Some(committed) = message.body.committed_beside_raft() {
@@ -321,7 +321,7 @@ impl Group {
 
     /// Whether a proposal would be taken now.
     pub fn is_open(&self) -> bool {
-        self.is_staying() && !self.lags_behind_change()
+        self.is_staying() && !self.lags_behind_change() && !self.is_about_to_vote_alone()
     }
 
     /// Whether this member coordinates, and is not handing over.

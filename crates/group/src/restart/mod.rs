@@ -39,6 +39,7 @@
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
 mod answers;
+mod doubt;
 mod hearsay;
 mod incarnations;
 mod last_call;
@@ -49,8 +50,10 @@ use serde::{Deserialize, Serialize};
 use wire::{Index, MemberId, PeerId, Time};
 
 use self::answers::Answer;
+pub use self::doubt::{Act, Doubt};
 pub use self::hearsay::Refutation;
 pub(crate) use self::incarnations::{Incarnations, PlacedIncarnation};
+pub use self::last_call::Hearing;
 use self::last_call::LastCall;
 pub(crate) use self::pacing::NewsDebts;
 use crate::group::Phase;
@@ -91,19 +94,6 @@ struct CatchUp {
     was_behind: bool,
 }
 
-/// What is known against an unconfirmed member's disk. The numbers rank it, and the order is that of the disk format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Doubt {
-    /// Nothing, as after a reboot.
-    Unproven = 0,
-    /// Its files are not the ones that were last written, though they may hold the same.
-    Copied = 2,
-    /// A later copy of it has run, as its own machine or its own signature shows.
-    Outdated = 3,
-    /// Somebody says so, which is only [`hearsay`].
-    Contested = 1,
-}
-
 /// What an unconfirmed member says of its own disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum DiskClaim {
@@ -112,13 +102,6 @@ pub(crate) enum DiskClaim {
     OwnersWord,
     /// It is no witness.
     Doubted,
-}
-
-impl Doubt {
-    /// Whether a later copy is known, or said, to have run.
-    pub fn suspects_later_copy(self) -> bool {
-        matches!(self, Self::Contested | Self::Outdated)
-    }
 }
 
 impl Confirmation {
@@ -223,14 +206,29 @@ impl Group {
         if let Phase::Unconfirmed(confirmation) = &self.phase { confirmation.own_end } else { None }
     }
 
+    /// Whether it is unconfirmed for want of a mark, and nothing is known against its disk.
+    pub fn has_only_rebooted(&self) -> bool {
+        self.repute() == Repute::Unconfirmed(Doubt::Unproven)
+    }
+
+    pub fn votes_alone(&self) -> bool {
+        self.configs().iter().all(|config| config.has_only(self.me))
+    }
+
     /// For a replica that has just been read from disk. It has no effect where the others could go on without it.
     pub fn await_poll(&mut self) {
         let (configs, is_needed) = (self.configs(), |config: &Configuration| config.depends_on(self.me));
         self.awaits_poll = match self.doubt() {
             None => configs.iter().any(is_needed),
-            // A lone voter, or one of an unsettled pair, polls once it has its answers.
+            // One of an unsettled pair polls once it has its answers.
             Some(_) => configs[0].voters().count() == 2 && configs.iter().all(|it| is_needed(it) && !it.unsettled),
         };
+        // A lone voter needs no answers, so it need not wait for its turn to ask for them.
+        if self.votes_alone()
+            && let Phase::Unconfirmed(confirmation) = &mut self.phase
+        {
+            confirmation.needs_poll = true;
+        }
     }
 
     /// Somebody tells of an entry beyond this log. Returns whether the disk is old if that is true. If not, the others may
@@ -238,8 +236,11 @@ impl Group {
     pub fn on_later_entry(&mut self, now: Time) -> bool {
         let is_catching_up = matches!(&self.phase, Phase::Unconfirmed(it) if it.mark.is_some() && !it.needs_poll);
         let has_yet_to_hear = self.awaits_poll || is_catching_up;
-        let is_old = self.own_end().is_some()
-            || self.configs().iter().all(|it| it.depends_on(self.me) && !(it.unsettled && has_yet_to_hear));
+        // A demoted third may not know that it is, and go on with the other at any time.
+        let may_be_passed =
+            |config: &Configuration| config.unsettled && (has_yet_to_hear || config.demoted().is_some());
+        let is_old =
+            self.own_end().is_some() || self.configs().iter().all(|it| it.depends_on(self.me) && !may_be_passed(it));
         if !is_old && self.awaits_poll && self.doubt().is_none() {
             self.catch_up(now);
         }

@@ -40,6 +40,9 @@ impl Peer {
         self.show_left_behind();
         self.tend_bans();
         self.call_own_door();
+        if self.is_door_cut_off() {
+            self.env.net.links.try_another_door(self.env.net.now);
+        }
         self.player.rest_if_unneeded(&mut self.env);
         self.overviews.forget_old_sums(self.env.net.now);
         let waits_its_turn = self.waits_its_turn_to_join();
@@ -111,6 +114,7 @@ impl Peer {
             (!self.host.new_clocks.is_empty()).then(|| self.save_clocks());
         }
         self.save_reach();
+        self.serials.save(&mut self.env.disk);
         self.remember((self.rounds + 1).is_multiple_of(5));
         let name = self.player.name(&self.env);
         if self.visitor.is_none() {

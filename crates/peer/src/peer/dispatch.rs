@@ -5,11 +5,10 @@ use link::{Condition, Health};
 use wire::{Blob, CellId, Contact, NamedPeer};
 
 use super::Peer;
-use super::visitor::may_come_from_a_door;
 use crate::cell::tree::ROOT;
 use crate::feed::WithReceipt;
 use crate::message::{
-    Answer, BanTalk, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk, WordTalk,
+    Answer, BanTalk, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk, SerialTalk, WordTalk,
 };
 use crate::net::Signal;
 use crate::{Effect, admission};
@@ -62,9 +61,9 @@ impl Peer {
                     self.env.feeds.report_uplink(net, &mut self.env.routes);
                 }
                 link::Output::Message { from, head, body } => {
+                    self.serials.on_heard(net, from);
                     match admission::read(&mut self.env, &self.host, from, &head) {
-                        Some(message)
-                            if self.env.net.links.lent_key(from.id).is_some() && !may_come_from_a_door(&message) => {}
+                        Some(message) if from.id.is_visitor() && !message.may_come_from_a_visitor() => {}
                         // Its answer is no longer than itself, so it takes no allowance. Every new acquaintance sends one.
                         Some(Message::Order(OrderTalk::Rank(rank))) if rank >= self.env.net.orders.rank() => {
                             self.dispatch(from, Message::Order(OrderTalk::Rank(rank)), body)
@@ -93,7 +92,10 @@ impl Peer {
                             self.player.cell().filter(led).into_iter().for_each(|cell| routes.doubt(net, cell));
                         }
                         Health::Down => net.overlay.lost(peer),
-                        Health::Up => net.links.contact(peer).into_iter().for_each(|it| admission::heard(net, it)),
+                        Health::Up => {
+                            net.links.contact(peer).into_iter().for_each(|it| admission::heard(net, it));
+                            self.serials.on_back(net, peer);
+                        }
                     }
                     if self.rendezvous_peers.includes(peer) {
                         self.rendezvous_peers.tend(net);
@@ -119,6 +121,7 @@ impl Peer {
                 link::Output::Restarted(peer) => {
                     self.env.feeds.on_restart(peer);
                     self.friends.on_restart(peer);
+                    self.serials.on_back(net, peer);
                     self.doors.on_restart(net, peer);
                     self.successors.on_restart(peer);
                     net.lineages.on_restart(peer);
@@ -171,6 +174,9 @@ impl Peer {
     fn obey(&mut self, from: Contact, message: Message, body: Blob) {
         let (env, host) = (&mut self.env, &mut self.host);
         tracing::trace!(own = from.id == env.net.me.id, kinds = crate::message::kinds(&message).join(", "), "obey");
+        if let Some(cell) = message.looks_at().filter(|_| env.net.asker.is_none()) {
+            host.tell_serial_to(env, cell, from);
+        }
         match message {
             _ if host.gainsays(&env.net, from.id, &message) => {}
             Message::Overlay(message) => {
@@ -328,13 +334,26 @@ impl Peer {
             Message::Poll(nonce, PollTalk::Ask(cells)) => {
                 let seen = |cell| {
                     self.player
-                        .seen(cell)
+                        .ever_seen(cell)
                         .max(env.feeds.replicated_view(cell).map(|it| (Era::of(it.epoch), it.version)))
                 };
                 let answer = host.answer_poll(from.id, &cells, seen);
-                env.net.send(&from, Message::Poll(nonce, PollTalk::Answer(answer)));
+                env.net.send(&from, Message::Poll(nonce, PollTalk::Answer(answer, self.serials.of(from.id))));
             }
-            Message::Poll(nonce, PollTalk::Answer(known)) => host.on_poll_answer(env, from.id, nonce, &known),
+            Message::Poll(nonce, PollTalk::Answer(known, serials)) => {
+                host.on_serials_shown(env, from.id, &serials);
+                host.on_poll_answer(env, from.id, nonce, &known)
+            }
+            Message::Serial(SerialTalk::Tell(serial)) => {
+                self.serials.on_told(&mut env.net, &mut env.disk, from, serial);
+                // A visitor's peer dies with its door, and its write costs no sync. The page has this before it is told `saved`.
+                if self.visitor.is_some() && self.player.is_acting() {
+                    self.serials.save(&mut env.disk);
+                }
+            }
+            Message::Serial(SerialTalk::Show(serials)) => {
+                host.on_serials_shown(env, env.net.player_at(from.id), &serials)
+            }
             Message::Friends { known, answer } => self.friends.on_told(&mut env.net, from, known, answer),
             Message::Chunk(hash, talk) => {
                 matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));

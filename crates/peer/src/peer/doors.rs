@@ -1,14 +1,22 @@
 //! What a shell asks of its peer in order to be a door, or to go through one.
 
+use std::time::Duration;
+
 use link::DoorCall;
+use protocol::Admission;
 use wire::{Contact, Door, DoorUrl, Time};
 
 use super::Peer;
+
+/// A player who is not in play asks somebody more often than this, and a crossing is over sooner.
+const CUT_OFF: Duration = Duration::from_secs(3);
 
 impl Peer {
     /// Before the first input: this peer's shell takes WebSockets at this address.
     pub fn open_door(&mut self, url: DoorUrl) {
         self.doors.open(&mut self.env.net, url);
+        let others = self.doors.all(&self.env.net).map(|door| door.peer.id).filter(|&id| id != self.env.net.me.id);
+        self.host.expect_callers(others.collect());
     }
 
     /// Why this door must send its visitors elsewhere, if it must. The words are for them.
@@ -23,9 +31,23 @@ impl Peer {
         }
     }
 
+    /// Whether the player cannot play, and the door that it goes through seems to have lost the other peers.
+    pub fn is_door_cut_off(&self) -> bool {
+        let (net, admission) = (&self.env.net, self.admission());
+        let waits_anyway = admission.is_queued() || admission == Admission::Unapproved;
+        let is_stalled = self.player.stalled_for(net.now) >= CUT_OFF;
+        let door = self.visitor.as_ref().map(|it| it.nearby).or(net.links.answering_door());
+        let Some(door) = door.filter(|_| is_stalled && !waits_anyway) else { return false };
+        net.now - net.links.last_heard_beyond(door.id).unwrap_or(net.booted) >= CUT_OFF
+    }
+
     /// The best first.
     pub fn doors(&self) -> Vec<Door> {
         self.doors.all(&self.env.net).collect()
+    }
+
+    pub fn expelled_doors(&self) -> Vec<DoorUrl> {
+        self.doors.expelled(&self.env.net)
     }
 
     pub fn contact(&self) -> Contact {

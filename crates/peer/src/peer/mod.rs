@@ -61,6 +61,7 @@ use crate::inquiries::Inquiries;
 use crate::net::{Goodbye, RendezvousPeers};
 use crate::overview::Overviews;
 use crate::player::Player;
+use crate::serials::KeptSerials;
 use crate::succession::{Announcer, Heard};
 use crate::{Batch, Effect, Input};
 
@@ -83,6 +84,7 @@ pub struct Peer {
     player: Player,
     inquiries: Inquiries,
     friends: Friends,
+    serials: KeptSerials,
     status_askers: Vec<waiting::StatusAsker>,
     host_names: HostNames,
     doors: Doors,
@@ -286,6 +288,11 @@ impl Peer {
             self.settle();
             self.host.save_new_clocks(&mut self.env);
             let Some(batch) = self.env.disk.take_batch(now) else { break };
+            if let Some(visitor) = &mut self.visitor {
+                visitor.write(&batch);
+                self.env.disk.written(now, batch.seq);
+                continue;
+            }
             if !self.env.planted.has(Bug::SkipFsync) {
                 // First, so that the disk works while the packets go out.
                 effects.push(Effect::Write(batch));
@@ -395,7 +402,7 @@ impl Peer {
         loop {
             while let Some(waiter) = self.env.disk.next_released() {
                 match waiter {
-                    Waiter::Replica(cell) => self.host.on_written(cell, self.env.disk.durable()),
+                    Waiter::Replica(cell) => self.host.on_written(&mut self.env, cell),
                     Waiter::Player => self.player.wake = self.env.net.now,
                     Waiter::Send(to, message) => self.env.net.send(&to, *message),
                     Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),

@@ -11,7 +11,7 @@ use crate::message::{BanTalk, CellRequest, Message, VettingTalk};
 const ASK_AGAIN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(120));
 /// After the inbox was full, and after it has listed this peer. A whole launch may be waiting.
 const REST: (Duration, Duration) = (Duration::from_mins(15), Duration::from_hours(6));
-/// No gossip reaches a peer that waits outside, so it asks.
+/// No gossip reaches a peer that waits outside, and little reaches a visitor. So they ask.
 const POLL_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ impl Peer {
             self.approval_request = ApprovalRequest::default();
             return;
         }
-        let (me, env, request) = (self.friends.get(me), &mut self.env, &mut self.approval_request);
+        let (me, env, request) = (self.friends.get(self.env.net.player()), &mut self.env, &mut self.approval_request);
         let Some(cell) = env.net.inbox_cell() else { return };
         if now >= request.ask_at {
             env.request(cell, CellRequest::AskApproval(me.name.unwrap_or_default()));
@@ -39,9 +39,11 @@ impl Peer {
             request.ask_at = now + request.pause;
         }
         let net = &mut env.net;
-        if screening == Screening::Approval && now >= request.poll_at {
+        let door = self.visitor.as_ref().map(|it| it.nearby);
+        if (screening == Screening::Approval || door.is_some()) && now >= request.poll_at {
             request.poll_at = now + POLL_EVERY;
-            let anybody = net.any_warm_acquaintance().or_else(|| net.rng.choice(net.overlay.contacts()));
+            let anybody =
+                door.or_else(|| net.any_warm_acquaintance()).or_else(|| net.rng.choice(net.overlay.contacts()));
             anybody.inspect(|it| net.send(it, Message::Bans(BanTalk::IsApproved(me.peer))));
         }
     }
@@ -62,8 +64,8 @@ impl Peer {
         }
     }
 
-    pub(super) fn is_barred(&self, player: PeerId, action: &[u8]) -> bool {
-        self.env.net.lineages.screening_of(player) == Screening::Probation && !self.env.game.is_harmless(action)
+    pub(super) fn is_barred(&self, peer: PeerId, action: &[u8]) -> bool {
+        self.env.net.lineages.screening_of(peer) == Screening::Probation && !self.env.game.is_harmless(action)
     }
 
     /// A player's own peer refuses such an action. So its sender has altered code, or an approval that is not known
@@ -83,7 +85,7 @@ impl Peer {
         };
         let net = &mut self.env.net;
         if is_barred && from.id != net.me.id && net.lineages.should_ask(net.now, from.id) {
-            net.send(&from, Message::Bans(BanTalk::IsApproved(from.id)));
+            net.send(&from, Message::Bans(BanTalk::IsApproved(net.player_at(from.id))));
         }
         is_barred
     }

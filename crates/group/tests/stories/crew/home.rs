@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use driftmoor_group::records::Stored;
-use driftmoor_group::{Group, Liveness, Output, Signer, Standing};
+use driftmoor_group::{Group, Hearing, Liveness, Output, Signer, Standing};
 use wire::{Bytes, CellId, Contact, Hash, Identity, MemberId, PeerId, Time};
 
 pub type Disk = BTreeMap<u64, Bytes>;
@@ -79,6 +79,8 @@ impl Home {
 pub struct Peers {
     pub down: Vec<char>,
     pub doubtful: Vec<char>,
+    /// Of all who are not down, whatever becomes of this group's messages.
+    pub hearing: Hearing,
     pub queue: Duration,
     pub slowness: Duration,
 }
@@ -90,6 +92,10 @@ impl Liveness for Peers {
             it if self.doubtful.contains(&it) => Standing::Doubtful,
             _ => Standing::Up,
         }
+    }
+
+    fn hearing(&self, _: PeerId) -> Hearing {
+        self.hearing
     }
 
     /// The alphabet is the order of succession.
