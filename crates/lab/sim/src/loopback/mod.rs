@@ -375,6 +375,12 @@ impl Loopback {
         self.machines[peer].process.as_ref().expect("it runs").status()
     }
 
+    /// The others that it has heard lately.
+    pub fn heard_by(&self, peer: usize) -> Vec<PlayerId> {
+        let process = self.machines[peer].process.as_ref().expect("it runs");
+        (0..self.machines.len()).map(|other| self.id(other)).filter(|&other| process.hears(other)).collect()
+    }
+
     pub fn save(&mut self, peer: usize, action: Action) -> Result<(), String> {
         let next = ActionId(self.look(peer)?.last_action.0 + 1);
         let is_saved = |reply| matches!(reply, Reply::Outcome { id, outcome: Outcome::Saved { .. } } if id == next);
