@@ -239,8 +239,9 @@ impl Leadership {
         let has_served = group.reigning_since().is_some_and(|since| net.links.uplink_clear_at() >= since + served);
         // A sag overruns the line before the first probe is back, and may have struck the other voters too.
         let may_be_sag = net.links.is_probing_a_new_queue() || net.now < self.handover_at;
-        // A recruit's snapshot counts as spare capacity, so the queue behind it only seems unexplained.
-        let is_ours = may_be_sag || self.expects_relief(members, net, group) && !net.links.is_uplink_shared();
+        // A recruit's snapshot counts as spare capacity, so the queue behind it only seems unexplained. A rush has recruits of any strength.
+        let may_be_copying = self.is_rush || self.expects_relief(members, net, group);
+        let is_ours = may_be_sag || may_be_copying && !net.links.is_uplink_shared();
         if has_served && !is_ours { u32::from(ours.load_ms).max(1) } else { 0 }
     }
 
