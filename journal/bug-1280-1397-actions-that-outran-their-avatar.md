@@ -14,3 +14,6 @@
 **Cost.** None in messages: the second copy leaves sooner.
 
 **Tests.** `quick_sails`. Without the fix, 3 of 72 first actions took a second, and 9 of 72 sails back or the actions behind them were late.
+
+**Not reproduced.** 1397 also tells of a view that was lost for 0.7 s, and of three saved actions that stayed `unknown`. Neither showed in the stories without the fix.
+With it, neither showed in 126 simulated sails back among 2 to 24 peers, nor in 48 among four real peers. None of those runs had a fault.

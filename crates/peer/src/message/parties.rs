@@ -54,6 +54,7 @@ impl Message {
                 RouteTalk::Where { .. } | RouteTalk::WhichWay | RouteTalk::WhyStalled => ToAHost,
                 RouteTalk::WhereAreYou { .. } => ToAHost,
                 RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::Checked(..) | RouteTalk::Stalled(_) => FromAHost,
+                RouteTalk::NotStalled => FromAHost,
             },
             Self::Feed(_, talk) => match talk {
                 // Any watcher may be made a relay.
