@@ -3,7 +3,7 @@
 import { type Client, refusals, stalenesses, type Wait } from "@driftmoor/client";
 import type { Game } from "../game/game";
 import { designInfo, sentence } from "../game/names";
-import { hasMovedOn } from "../tab";
+import { hasMovedOn, isRehearsal } from "../tab";
 import { AlarmNotice } from "./alarms";
 import { notAdmitted } from "./invitations";
 import { brushName } from "./ground";
@@ -11,13 +11,20 @@ import type { Props } from "./parts";
 import { awaited, useStatus } from "./status";
 import { SuccessorNotice } from "./successors";
 
-const IS_VISITING = document.body.classList.contains("visiting");
+export const IS_VISITING = document.body.classList.contains("visiting");
 const NO_PEER = IS_VISITING
   ? "Your door is not answering. This page carries on by itself, through another door if there is one."
   : "Your own peer is not answering. This page carries on by itself once the peer is running again.";
 const WAY_IN = "Each start has a new address: press Play in the launcher, or open the one that your peer printed.";
 const MOVED_ON =
   "Your peer has gone on to a successor world. Press Play in the launcher, or open the address that your peer printed.";
+
+let whyNoDoor = (): string | undefined => undefined;
+
+/** A visitor's page knows more than its client of why there is no connection. */
+export function explainAbsenceBy(why: typeof whyNoDoor): void {
+  whyNoDoor = why;
+}
 
 function waitingFor(why: Wait): string {
   if (why === "joining") return "Looking for your avatar among the islands…";
@@ -59,7 +66,7 @@ function notice(
   if (hasMovedOn) return { tone: "warning", title: "The old world", words: MOVED_ON };
   if (client.trouble)
     return { tone: "warning", title: "Stopped", words: `${sentence(client.trouble)} Reload the page.` };
-  if (!client.connected) return { tone: "warning", title: "Stale", words: NO_PEER };
+  if (!client.connected) return { tone: "warning", title: "Stale", words: whyNoDoor() ?? NO_PEER };
   if (friends && (scene.stale || waiting))
     return { tone: "warning", title: "Stale", words: `This is the island as it was last seen. ${friends}` };
   if (waiting && (typeof waiting === "string" || "not_admitted" in waiting))
@@ -121,7 +128,7 @@ export function Outcomes({ game }: Props) {
         <li key={key} class={`glass ${state}`}>
           <i />
           <span>{words}</span>
-          {state !== "news" && <b>{state}</b>}
+          {state !== "news" && <b>{state === "saved" && isRehearsal() ? "only in this copy" : state}</b>}
           <small>{note}</small>
         </li>
       ))}
