@@ -3,6 +3,7 @@
 import { inFolder, isSaved } from "@driftmoor/client/node";
 import { expect, onTestFinished, test } from "vitest";
 import { button, launch, newPage } from "./browser";
+import { twoFriends } from "./machine";
 import { World } from "./world";
 
 test("it calls a homestead by its title, and can still break the world after a restart", async () => {
@@ -48,4 +49,17 @@ test("with no launcher to tell it, it shows who has died, and never calls all we
   await page.getByText("Frozen: cell").waitFor();
   if (process.env.SCREENS) await page.screenshot({ path: `${process.env.SCREENS}/atlas-frozen.png` });
   expect(faults).toEqual([]);
+});
+
+test("it draws a peer that died without a vote as dead, and counts no repair for it", async () => {
+  const [ada, bo] = await twoFriends();
+  const [{ page }, address] = [ada, await ada.post("worlds/1/play", null)];
+  const figure = (name: string) => page.locator(".figures div", { hasText: name }).locator("dd").innerText();
+  await page.goto(address.replace("/#", "/atlas#"));
+  await page.locator(".ring g.calm").waitFor();
+  bo.crashPeer();
+  await expect.poll(() => figure("partners up")).toMatch(/^0\//);
+  expect(await page.locator(".ring g.calm").count()).toBe(0);
+  expect(await figure("under way")).toBe("0");
+  await ada.screenshot("atlas-dead-learner");
 });
