@@ -149,6 +149,11 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [What the bug fixes cost](what-the-fixes-cost.md)
 - [Who coordinates](who-coordinates.md)
 - [The floors of `node`](node-floors.md)
+- [A key is not a machine, and a reconnect is no login](a-key-is-not-a-machine.md)
+- [Who owns a dormant cell](dormant-cells.md)
+- [Ordering backups by what they hold](ordering-backups.md)
+- [A takeover brings no terms of its own](pending-takeovers.md)
+- [A folder's serial](serials.md)
 
 ## Bugs
 
@@ -805,3 +810,62 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - [Leads that were seen and not followed](leads-not-followed.md)
 - [The last changed tests, read again](changed-tests-read-last.md)
 - [Fresh seeds, scripts and the gate at `73ce476d`](fresh-seeds-and-the-gate.md)
+- 1200: [A fenced login went on posting behind a partition](bug-1200-fenced-login-posts.md)
+- 1201, 1202, 1283: [Answers that went backward, and answers that never came](bug-1201-1202-1283-one-gate.md)
+- 1220, 1281, 1340, 1341, 1342: [A rolled-back lone voter opened beside somebody who knew better](bug-1220-1281-1340-1341-1342-a-friend-who-was-there.md)
+- 1221, 1222, 1401: [Sound folders were locked for good](bug-1221-1222-1401-sound-folders-locked.md)
+- 1223, 1343: [A thaw counted folders that were known to be copies](bug-1223-1343-copies-promised.md)
+- [Bugs 1224, 1284 and 1393, which are open, and three that did not show](bug-1224-1284-1393-limits-left-open.md)
+- 1225: [A rebooted lone voter with many cells polled twice](bug-1225-two-polls.md)
+- [1240 to 1245, 1332 and 1421 to 1423: each connection of a page forgot the last](bug-1240-1241-1242-1243-1244-1245-1332-each-connection-forgot.md)
+- [1247, 1424: the libraries' repeats](bug-1247-1424-libraries-misreported-repeats.md)
+- [1248, 1254: a slow line passed for a dead door](bug-1248-1254-a-slow-line-passed-for-a-dead-door.md)
+- [1249, 1250, 1252, 1255, 1420, 1449: pages and peers chose their doors by old news](bug-1249-1250-1252-1255-choosing-doors.md)
+- [1251, 1246, 1324, 1327: a page passed for its key's peer](bug-1251-1246-1324-1327-a-page-passed-for-its-keys-peer.md)
+- [1253, 1380, 1425, 1428: the visitor's page](bug-1253-1380-1425-1428-the-visitors-page.md)
+- [1256, 1303, 1392: proxies and authorities](bug-1256-1303-1392-proxies-and-authorities.md)
+- 1260, 1265, 1269, 1350, 1445 and 1446: [Cells that are born from a backup](bug-1260-1265-1269-1350-1445-1446-births-from-a-backup.md)
+- 1261, 1264, 1267, 1274, 1444 and 1447: [Dormant cells were left behind](bug-1261-1264-1267-1274-1444-1447-stranded-dormant-cells.md)
+- 1262, 1442 and 1443: [The backups of a successor](bug-1262-1442-1443-successors-backups.md)
+- 1263, 1273, 1351 and 1448: [A restore lost something without asking](bug-1263-1273-1351-1448-restores-that-lose-unasked.md)
+- 1266: [`refound --backup-only` dropped the moderators' inbox](bug-1266-inbox-of-a-large-successor.md)
+- 1268 and 1272: [A folder of backups lost its best one](bug-1268-1272-order-of-backups.md)
+- 1270: [Backups drove a lone voter into `--max-disk`](bug-1270-images-fill-the-disk.md)
+- 1271: [A killed `refound --from` could not be repeated](bug-1271-killed-founding.md)
+- [Bugs 1280 and 1397: the first action after a sail took a second](bug-1280-1397-actions-that-outran-their-avatar.md)
+- [Bug 1282: with 13,500 cells, `status`, `doctor` and `backup` got no answer](bug-1282-status-longer-than-the-backlog.md)
+- 1285: [A goodbye gave up before a newcomer had the cells](bug-1285-goodbye-to-a-newcomer.md)
+- [Bug 1300: a letter that was repeated after the update arrived twice](bug-1300-letter-repeated-after-the-update.md)
+- 1304 and 1362: [One cell that could not be replayed stopped a whole backup](bug-1304-1362-unreadable-cells.md)
+- 1320: [A ban of a made-up key was taken for an undo or an approval](bug-1320-ruling-kinds.md)
+- 1321, 1325: [A takeover undid confirmed orders](bug-1321-1325-takeover-undoes-orders.md)
+- 1322: [A patch undid a deputy's, if its writer's peer had restarted](bug-1322-patch-after-a-restart.md)
+- 1323, 1328: [`expel` and `unban` took a word for somebody else](bug-1323-1328-loose-matches.md)
+- 1326: [An erased name stayed in the inbox and in backups](bug-1326-erased-name-stays.md)
+- 1329, 1331: [A patch was taken in part, or let the Skyspire crumble](bug-1329-1331-patches.md)
+- 1330: [A withdrawn long invite let strangers in](bug-1330-withdrawn-long-invite.md)
+- 1333: [`--stolen` did not ban a stolen second founder](bug-1333-stolen-second-founder.md)
+- 1344: [Two old disks went on without a voter who was in reach](bug-1344-a-slow-voter-in-reach.md)
+- 1345: [`vouch` opened a disk that a friend had shown to be old](bug-1345-an-objector-was-not-stored.md)
+- 1346: [`refound --from` ended a world whose only voter ran with the same key](bug-1346-same-key-running.md)
+- 1348: [The retry of the last action was `unknown`](bug-1348-retry-of-the-last-action.md)
+- 1349: [`join` started a folder whose avatar had moved](bug-1349-moved-folder-starts.md)
+- 1360, 1361: [Halted voters were removed in turn, and erased their logs](bug-1360-1361-halted-voters.md)
+- 1363: [A thaw set the island's clock back](bug-1363-a-thaws-clock.md)
+- 1364: [`status` waited for voters who were online](bug-1364-status-during-a-thaw.md)
+- 1381: [An item was given away unseen](bug-1381-an-offer-accepted-unseen.md)
+- 1383, 1389, 1390: [The pages did not say whose or which world this is](bug-1383-1389-1390-whose-world-this-is.md)
+- 1384 to 1387, 1391: [Phones, blocked storage and small untruths](bug-1384-1385-1386-1387-1391-phones-and-small-untruths.md)
+- 1388, 1382: [A tab lost words, or sent them twice](bug-1388-1382-words-lost-or-sent-twice.md)
+- 1394 and 1395: [Backups on a Mac's share, and after an update](bug-1394-1395-backups-after-an-update.md)
+- [Bug 1394: UPnP's calls went to `HTTP_PROXY`](bug-1394-upnp-through-a-proxy.md)
+- [Bug 1396: an update on a full disk left a folder that neither release could use](bug-1396-update-on-a-full-disk.md)
+- 1398 and 1427: [A visitor found no door, though one had room](bug-1398-1427-visitor-finds-no-door.md)
+- 1400, 1402, 1403: [One old disk, as a group shrank](bug-1400-1402-1403-the-last-demotions.md)
+- 1426: [`act buy` picked a stall's takings](bug-1426-buying-takings.md)
+- 1440, 1441: [Formats had changed under the versions of a release](bug-1440-1441-formats-of-one-version.md)
+- 1460: [A rush's relief fled from its own copy](bug-1460-a-relief-flees-its-own-copy.md)
+- [1500: a known key takes 5 s to play by a link whose maker has left](bug-1500-first-look-by-a-stale-link.md)
+- 1510: [A player stays stopped after a thief's made-up rules are called off](bug-1510-too-old-is-for-good.md)
+- [Bug U11: `status` reported a wait for a cell that saves](bug-u11-wait-for-a-cell-that-saves.md)
+- U13: [Marbles' peers lost each other, in a test](bug-u13-marbles-peers-lose-each-other.md)

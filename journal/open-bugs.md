@@ -7,10 +7,14 @@
 | number | the bug |
 | --- | --- |
 | 1012 | A copy of a folder goes on with a demoted third voter, while its original goes on with the other. **The cell then has two histories.** That [still happens](bug-1012-a-copy-and-the-demoted-third.md) after 256 unheard restarts, or once in a hundred times if two doubted copies leap from one count. It has no expected failure. |
-| K6 | Two whole disks of one group go back without a trace while every voter who knows better is away, or takes over two seconds to answer. **The cell then has two histories.** That is a trade: to wait for that voter would [break the rule that a majority and one more resume](several-old-disks.md). |
+| K6 | Two whole disks of one group go back without a trace while every voter who knows better is out of reach. **The cell then has two histories.** That is a trade: to wait for that voter would [break the rule that a majority and one more resume](several-old-disks.md). |
 | K7 | Folders have [no consistent cut](../docs/RECOVERY.md#without-a-cut), in a world with news of over 256 cells, and none was ever taken: only an earlier release has run it, or it has over 2,000 cells and no backup. A successor then has every cell emptied that was left before the misfit. |
 | K8 | A successor of two histories may have an item [beside what was made of it](bug-k08-rollbacks-and-forks.md), once no log has the craft. After a rollback by an earlier release that is [beyond any design](unavoidable.md#an-ingredient-that-no-checkpoint-names). |
 | K68 | A world has more expulsions than a peer keeps. An `expel` that would undo one of its signer's own is refused, but it may push out one of the branch that has signed the most. [The room is a choice](bug-k68-expulsions-pushed-out.md#why-the-room-is-not-that-of-bans). |
+| U3, U5 | A successor of stale copies [keeps little of the later play](successor-is-one-cut.md), and following one [leaves rulings behind](rulings-of-one-world.md). |
+| U10 | `refound --from` marks a healthy world as succeeded while nobody is online in it. |
+| 1326 | The page's button [erases a name only in the avatar's cell](bug-1326-erased-name-stays.md). |
+| 1387 | Read letters [are unread after a key has moved](bug-1384-1385-1386-1387-1391-phones-and-small-untruths.md). |
 
 ## Cells that wait
 
@@ -23,11 +27,13 @@
 | 483 | Friends quit together while the one who stays has a thin line, hundreds of cells and a very busy machine. On [one seed of nine](work-for-nothing.md#leavers-who-ask-each-other-without-end), the cells then wait for them. |
 | 495 | One of three voters is dead, and another is killed during its goodbye, or its goodbye runs out. The cell [waits for that one](bug-495-leaver-strands-a-pair.md). Only the latter warns of it. |
 | 433 | While a key runs on two machines, a cell that needs its vote [may stall](bug-433-second-machine-freezes-cells.md#a-fourth-attempt-sittings), and a player there may leave play. |
-| 433 | A machine dies while it votes alone in some cells, and a second one with its key stands in for it in a pair. The first then passes for an old copy, and [those cells stay frozen](bug-433-second-machine-freezes-cells.md#the-sittings-went-out-again). That is [a trade](unavoidable.md#a-first-machine-after-a-stand-in). |
+| 433 | A machine dies while it votes alone in some cells, and a second one with its key stands in for it in a pair. If the first has rebooted since, [those cells wait for `vouch`](bug-433-second-machine-freezes-cells.md#a-fifth-attempt-serials). That is [a trade](unavoidable.md#a-first-machine-after-a-stand-in). |
 | 771 | While repairs fill the uplinks and some lines sag, [some actions](repairs-at-night.md#dusk) are refused with `no_majority` though no cell is frozen. |
 | 770 | In a launch that doubles the world every few seconds, lookups [can miss an early cell](bug-770-outgrown-parent.md) for seconds, and first sails to its children are refused. |
 | 573 | A cell waits if its coordinator dies just as two voters have promoted a third. |
-| 1070 | Two voters lose power just as a third is demoted. A slow poll [contests a current disk](bug-1070-a-slow-poll-contests-a-current-disk.md), and its other new pairs then wait for their third voters, who may have left for good. |
+| 1224, 1284, 1393 | [Three bugs at the limits](bug-1224-1284-1393-limits-left-open.md), with what was tried for 575, 1379 and 1399. |
+| 1510 | Players whom made-up rules have stopped [must restart](bug-1510-too-old-is-for-good.md) once those are called off. |
+| 1500 | A known key [is slow to play by a stale link](bug-1500-first-look-by-a-stale-link.md). |
 | 1073 | Two of four friends quit as a third vanishes, and the pair that is left [never resumes](final-check.md#the-swarm). It is not traced. |
 | 1074 | In [four of the swarm's worlds](final-check.md#the-swarm) a cell stays short of voters, or a majority of it cannot commit. None is traced, and none has a test. |
 | K46 | A cell waits for a needed voter that is far behind and [at its `--max-disk`](bug-434-max-disk-stops-chat.md). Such a voter may also fill up with new islands if it does not coordinate. |
