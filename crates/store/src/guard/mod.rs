@@ -95,9 +95,10 @@ impl RollbackGuard {
         if let Some((file, mark)) = outside.mark.as_ref().zip(proven) {
             file.keep(mark)?;
         }
-        let spares_mark = guard.mark.is_some() && (proven.is_none() || guard.copied);
         let next = Some(Anchor::create(folder, recorded)?.sync()?);
         let mark = stored::last_batch(records).map(|(mark, _)| mark);
+        // A log that has had no commit is no copy of anything.
+        let spares_mark = guard.mark.is_some() && mark.is_some() && (proven.is_none() || guard.copied);
         let last_commit = Default::default();
         let folder = folder.to_owned();
         Ok((Self { folder, outside, named: None, spare: None, next, mark, spares_mark, last_commit }, guard))
