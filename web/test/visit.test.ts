@@ -70,14 +70,21 @@ async function screenshot(page: Page, name: string): Promise<void> {
   if (process.env.SCREENS) await page.screenshot({ path: join(process.env.SCREENS, `${name}.png`) });
 }
 
+/** A peer that is silent for long loses its votes, and the two who are left both count until it has them back. */
+async function untilAnyOneCanBeSpared(): Promise<void> {
+  const hosted = (peer: string): { voters: unknown[]; voters_down: unknown[] }[] =>
+    JSON.parse(run(peer, "status", "--json")).hosted;
+  const cells = () => ["Ada", "Secure", "Plain"].flatMap(hosted);
+  await vi.waitUntil(() => cells().every((it) => it.voters.length === 3 && it.voters_down.length === 0), PATIENCE);
+}
+
 beforeAll(async () => {
   const args = ["--disable-3d-apis", "--host-resolver-rules=MAP home.test 127.0.0.1"];
   browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium", args });
   await start("Ada", "new");
   for (const name of ["Secure", "Plain"] as const)
     await start(name, "join", run("Ada", "invite"), ...doorOptions(name));
-  const hosted = (): { voters: unknown[] }[] => JSON.parse(run("Ada", "status", "--json")).hosted;
-  await vi.waitUntil(() => hosted().every(({ voters }) => voters.length === 3), PATIENCE);
+  await untilAnyOneCanBeSpared();
 });
 
 afterAll(async () => {
@@ -88,6 +95,7 @@ afterAll(async () => {
 });
 
 test("a phone types a name and plays, goes on when its door is paused, and loads the page without it", async () => {
+  onTestFinished(() => peers.forEach((peer) => peer.kill("SIGCONT")));
   const page = await phone();
   await page.goto(linkTo("Secure"));
   await page.getByLabel("Your name").fill("Cy");
@@ -105,6 +113,7 @@ test("a phone types a name and plays, goes on when its door is paused, and loads
   await say(page, "anybody there?");
   await expect.poll(chat).toContain("Cy: anybody there?");
   first.kill("SIGCONT");
+  await untilAnyOneCanBeSpared();
 
   peers.get("Secure")!.kill("SIGSTOP");
   await page.reload();
