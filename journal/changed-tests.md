@@ -1410,9 +1410,31 @@ A second reader (a model, which had changed none of them) compared each with its
 
 ## Waits that held at once
 
-No second reader yet. [The cause](bug-u13-marbles-peers-lose-each-other.md) is the same for all three.
+A second reader found both as strict on outcomes. [The cause](bug-u13-marbles-peers-lose-each-other.md) is the same for all three.
 
 | test | change |
 | --- | --- |
 | Marbles' `a_bug_in_the_rules_ends_no_peer_…` | Peers come back on their old ports, each on a loopback address of its own. After each restart it waits for two partners that have been heard, where it waited for two remembered contacts. Its checks and its time limit are the same. `the_second_release_rolls_…` shares the start, and had the same race. `discovery::` has the friends who move. |
 | `losses::a_friends_damaged_log_…`, and the story of a pardon in `invitations::` | They waited for `contacts > 0` to show a meeting, and now wait for `partners_up > 0`. Stricter. |
+
+## With the mends of bugs 1200 to 1449
+
+Each was read by a model that had not made the change, from the diff. None was run by its reader.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `post::a_player_whose_crossing_waits_for_a_frozen_destination_can_post` | Now `…_posts_nothing_until_that_cell_is_back`. It asserted the very clearance that is bug 1200. | **Reversed, on purpose.** What 456 gave is taken back, and `GUARANTEES.md` says so. It checks the reply, but not that the friend's mailbox lacks the refused letters. |
+| Two of `dismissals::` | Each counts one more ban: the stolen second key's (1333). | As strict. Both now assert who is banned. |
+| `order::tests::a_thief_…`, `approve` in `lineages/histories.rs`, `cli::invitations::…a_public_link_…` | Only the calls. | As strict. Random histories no longer hold protocol 24's unmarked approvals, which only `bans::legacy::tests` has. |
+| `last_release::its_backup_stays_under_another_name_…` | It asserted the refusal that is bug 1395. | As strict. The old bytes must still survive exactly. |
+| `archives::a_damaged_chunk_comes_from_the_old_folder_…` | It passes `--partial`, since without that it is bug 1263. | As strict. No assertion changed. |
+| `restores::the_newest_folder_is_not_taken_for_an_old_one_…` | It pinned bug 1222, and now demands that the newest folder saves. | As strict. |
+| The crew's `log` | It waits until a change from two voters to one has been sent, which is now after the write (1400). | As strict. But no story that uses it can crash between logging that entry and writing it. |
+| `gate_tests` | `Serial Show` passes from anybody. | Wider by one kind, which proves itself by a keyed hash. |
+| `last_calls::a_voter_that_is_up_and_never_answers_…` | None. | **Weaker in meaning:** it now stands for a voter that is never heard. Two new stories bound the wait for one that is heard, at 13 s and 121 s. |
+| `the_key_that_runs_a_door_plays_through_it` | It asserted the refusal that is bug 1246. | Rightly replaced. |
+| `outcome_of` in `stories/doors.rs` | It takes only the outcome with the request's id. | Stricter. |
+| The loopback's and the simulator's pages | They resume their login, as real ones do. | As strict, but they no longer try a fresh login at a reconnect, as pages of f4146539 do. |
+| `a_key_plays_in_a_page_while_its_peer_votes…` | It was new, and missed its 3 s in one case of three. | **Looser there, and not mended:** that limit is the expected failure 1500. |
+| The browser test of 1425 | It was new, wanted names, and failed. | **Weaker:** it is an expected failure that finds a key in their place. |
+| `custodians::founders_are_woken_however_late_they_come_back` | A filter sets the scene that it describes. | As strict. |
