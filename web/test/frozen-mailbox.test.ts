@@ -10,6 +10,22 @@ const MAJORITY = 5;
 /** Longer than a peer, or a client by default, keeps trying. */
 const FROZEN_MS = 40_000;
 
+/**
+ * Stopping these freezes the writer's mailbox. The friend's keeps its majority, and so does the island that all are on,
+ * without whose word nobody posts: one of the five is from outside each.
+ */
+function pickScene(mailboxes: number[][], island: number[]): { writer: number; friend: number; toStop: number[] } {
+  for (const [writer, own] of mailboxes.entries()) {
+    for (const [friend, theirs] of mailboxes.entries()) {
+      const others = own.filter((it) => it !== writer && it !== friend);
+      const outsiders = [theirs, island].flatMap((group) => others.find((it) => !group.includes(it)) ?? []);
+      if (outsiders.length < 2) continue;
+      return { writer, friend, toStop: [...new Set([...outsiders, ...others])].slice(0, MAJORITY) };
+    }
+  }
+  throw new Error("all mailboxes have the same hosts");
+}
+
 test("a friend and a letter are not shown as saved while the writer's mailbox is frozen, and are in it afterwards", async () => {
   const [world, browser, faults] = [await World.start(PEERS), await launch(), []];
   const clients = Array.from({ length: PEERS }, (_, peer) => inFolder(world.folder(peer)));
@@ -23,17 +39,14 @@ test("a friend and a letter are not shown as saved while the writer's mailbox is
   });
   await world.mend();
   const { peers } = world.survey!;
-  const mailboxes = await Promise.all(clients.map((client) => client.peek()));
-  const hosts = mailboxes.map(({ voters }) => voters.map((voter) => peers.findIndex(({ id }) => id === voter)));
-  // With one of the five from outside it, the friend's group keeps its majority.
-  const [friend, outsider] = hosts.flatMap((theirs, friend) =>
-    hosts[0]!.filter((it) => ![0, friend, ...theirs].includes(it)).map((it) => [friend, it] as const),
-  )[0]!;
+  const hostsOf = ({ voters }: { voters: string[] }) => voters.map((it) => peers.findIndex(({ id }) => id === it));
+  const mailboxes = (await Promise.all(clients.map((client) => client.peek()))).map(hostsOf);
+  const { writer, friend, toStop } = pickScene(mailboxes, hostsOf(world.here!));
   const page = await newPage(browser, faults);
-  await page.goto(world.visit);
+  await page.goto(world.page(writer));
   await button(page, "Friends").click();
 
-  stopped = [...new Set([outsider, ...hosts[0]!])].filter((it) => it !== 0 && it !== friend).slice(0, MAJORITY);
+  stopped = toStop;
   world.signal(stopped, "SIGSTOP");
   await button(page, `Befriend ${peers[friend]!.name}`).click();
   await page.getByLabel("Your letter").fill("Hello");
@@ -45,10 +58,10 @@ test("a friend and a letter are not shown as saved while the writer's mailbox is
   await page.locator(".friends [role=status]", { hasText: "Stale" }).waitFor();
   // The peer has the letter, so another browser carries on with it.
   await page.context().close();
-  await (await newPage(browser, faults)).goto(world.visit);
+  await (await newPage(browser, faults)).goto(world.page(writer));
 
   thaw();
-  await expect.poll(() => mailbox(0)).toMatchObject([{ player: peers[friend]!.id, sent: [{ text: "Hello" }] }]);
+  await expect.poll(() => mailbox(writer)).toMatchObject([{ player: peers[friend]!.id, sent: [{ text: "Hello" }] }]);
   expect(await mailbox(friend)).toMatchObject([{ received: [{ text: "Hello" }] }]);
   expect(faults).toEqual([]);
 });
