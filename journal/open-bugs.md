@@ -12,6 +12,7 @@
 | K8 | A successor of two histories may have an item [beside what was made of it](bug-k08-rollbacks-and-forks.md), once no log has the craft. After a rollback by an earlier release that is [beyond any design](unavoidable.md#an-ingredient-that-no-checkpoint-names). |
 | K68 | A world has more expulsions than a peer keeps. An `expel` that would undo one of its signer's own is refused, but it may push out one of the branch that has signed the most. [The room is a choice](bug-k68-expulsions-pushed-out.md#why-the-room-is-not-that-of-bans). |
 | U3, U5 | A successor of stale copies [keeps little of the later play](successor-is-one-cut.md), and following one [leaves rulings behind](rulings-of-one-world.md). |
+| 1590 | Only the founder has the backup that dormant cells rest on, so a friend's backup of a frozen successor lacks them. Found by reading, [beside 1545](bug-1541-1545-dormant-cells-in-a-second-successor.md). |
 | U10 | `refound --from` marks a healthy world as succeeded while nobody is online in it. |
 | 1326 | The page's button [erases a name only in the avatar's cell](bug-1326-erased-name-stays.md). |
 | 1387 | Read letters [are unread after a key has moved](bug-1384-1385-1386-1387-1391-phones-and-small-untruths.md). |
