@@ -16,7 +16,8 @@ const FROZEN_MS = 40_000;
  */
 function pickScene(mailboxes: number[][], island: number[]): { writer: number; friend: number; toStop: number[] } {
   for (const [writer, own] of mailboxes.entries()) {
-    for (const [friend, theirs] of mailboxes.entries()) {
+    // The survey does not have the first peer's name.
+    for (const [friend, theirs] of [...mailboxes.entries()].slice(1)) {
       const others = own.filter((it) => it !== writer && it !== friend);
       const outsiders = [theirs, island].flatMap((group) => others.find((it) => !group.includes(it)) ?? []);
       if (outsiders.length < 2) continue;
