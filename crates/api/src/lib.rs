@@ -3,9 +3,9 @@
 use protocol::Progress;
 pub use protocol::{
     API_VERSION, Admission, Alarm, Amendment, AvatarFate, BanList, Cause, Dialect, Expellee, FREE_IDS, Forecast, Guest,
-    Hosted, Inbox, Invitation, InviteOptions, LeftKind, LeftRuling, Limit, Moderation, NOT_CONFIRMED, Overview,
-    Position, Refusal, Rejection, ReleaseCount, Restored, Role, Staleness, Status, Successor, SuccessorLoss, Tag, Thaw,
-    Trouble, Uplink, Wait, Waiting, WorldInfo,
+    Hosted, Inbox, Invitation, InviteOptions, LeftKind, LeftRuling, Limit, Moderation, NO_AVATAR, NOT_CONFIRMED,
+    Overview, Position, Refusal, Rejection, ReleaseCount, Restored, Role, Staleness, Status, Successor, SuccessorLoss,
+    Tag, Thaw, Trouble, Uplink, Wait, Waiting, WorldInfo,
 };
 use rules::{Action, Avatar, Breach, Erasure, Event, Item, Ledger, PenFriend, Private, Satchel, View};
 use serde::{Deserialize, Serialize};

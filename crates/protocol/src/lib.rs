@@ -22,7 +22,7 @@ pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Queued, Rejection};
 pub use moderation::{
-    Ban, BanList, Inbox, LeftKind, LeftRuling, MAX_REPORT, Moderation, NOT_CONFIRMED, Newcomer, PlayerReport,
+    Ban, BanList, Inbox, LeftKind, LeftRuling, MAX_REPORT, Moderation, NO_AVATAR, NOT_CONFIRMED, Newcomer, PlayerReport,
 };
 pub use orders::{Amendment, InForce, STILL_FETCHING};
 pub use outcome::{Outcome, Refusal};

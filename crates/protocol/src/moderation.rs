@@ -10,6 +10,8 @@ pub const MAX_REPORT: usize = 500;
 pub const NOT_CONFIRMED: &str = "that is signed, and holds at each peer that hears of it, but it is not confirmed: cell 0, \
     which keeps rulings safe, did not answer. It may be lost if this peer stops or you are dismissed. This peer keeps trying, \
     so leave it online, and see `driftmoor status`";
+/// The error for a key that cannot be located, such as a newcomer's who waits for approval.
+pub const NO_AVATAR: &str = "that key has no avatar in this world";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]

@@ -85,6 +85,13 @@ impl Charter {
         }
     }
 
+    /// A founder who was a moderator before loses both offices to a takeover.
+    fn moderators_in_office(&self) -> Vec<PeerId> {
+        let takeovers = self.takeovers();
+        let replaced = takeovers.pending().and(takeovers.settled()).map(|(it, _)| it.by);
+        self.moderators.iter().copied().filter(|it| Some(*it) != replaced).collect()
+    }
+
     fn founder(&self, first_key: PeerId) -> PeerId {
         self.takeovers().latest().map_or(first_key, |(it, _)| it.by)
     }
@@ -205,6 +212,7 @@ impl Order {
         let mut terms = self.terms.clone();
         terms.charter.deputies.retain(|it| *it != lock());
         if let Some(pending) = terms.charter.takeovers().pending() {
+            terms.charter.moderators = self.terms.charter.moderators_in_office();
             terms.charter.set_takeovers(Takeovers::Settled(pending));
             // A thief may have used up both counts.
             (terms.charter.serial, terms.number) = (0, terms.number.min(u32::MAX / 2));
@@ -219,7 +227,7 @@ impl Order {
             first_key,
             is_first_key_stolen,
             founder: charter.founder(first_key),
-            moderators: charter.moderators.clone(),
+            moderators: charter.moderators_in_office(),
         }
     }
 

@@ -238,11 +238,18 @@ pub(super) async fn members(client: &Client) -> Result<Vec<PeerId>> {
 
 /// The keys whose home cells may list the name under which `player` joined: the first key, whose home has the inbox, and
 /// the player's inviters. With whether all invites could be looked at.
-pub(super) async fn listers(client: &Client, player: PeerId) -> Result<(Vec<PeerId>, bool)> {
+pub(super) async fn listers(client: &Client, player: PeerId) -> Result<Listers> {
     let first_key = client.status().await?.lineage.first().map_or(client.player(), |it| it.peer);
     let tree = Tree::below(client, first_key).await?;
     let used = tree.invites.values().flatten().filter(|it| it.guests.iter().any(|guest| guest.peer == player));
-    Ok((used.map(|it| it.maker).chain([first_key]).collect(), tree.is_complete))
+    Ok(Listers { inviters: used.map(|it| it.maker).collect(), first_key, is_complete: tree.is_complete })
+}
+
+pub(super) struct Listers {
+    pub inviters: Vec<PeerId>,
+    /// Its home has the inbox.
+    pub first_key: PeerId,
+    pub is_complete: bool,
 }
 
 /// The invites of one player, and of everybody below.

@@ -98,8 +98,16 @@ pub async fn shown<P: Play>(dir: &Path, sought: &[Digits]) -> Result<Vec<PeerId>
 /// The cells that may keep the name under which `player` joined, and whether there can be no others.
 pub async fn cells_that_list(dir: &Path, game: &dyn Game, player: PeerId) -> Result<(BTreeSet<CellId>, bool)> {
     let world = store::read_profile(dir, game)?.context("this folder has no world")?.world;
-    let (listers, is_complete) = super::invitations::listers(&Client::in_folder(dir).await?, player).await?;
-    Ok((listers.into_iter().map(|it| peer::genesis::home_of(&world, it)).collect(), is_complete))
+    let found = super::invitations::listers(&Client::in_folder(dir).await?, player).await?;
+    let homes = found.inviters.into_iter().chain([found.first_key]).map(|it| peer::genesis::home_of(&world, it));
+    Ok((homes.collect(), found.is_complete))
+}
+
+/// Whether the inbox or any invite lists this player.
+pub async fn is_listed(dir: &Path, player: PeerId) -> Result<bool> {
+    let client = Client::in_folder(dir).await?;
+    let is_waiting = client.inbox().await?.newcomers.iter().any(|it| it.player == player);
+    Ok(is_waiting || !super::invitations::listers(&client, player).await?.inviters.is_empty())
 }
 
 #[test]

@@ -46,14 +46,15 @@ impl Ruling {
     pub const APPROVAL: u32 = 4;
     pub const UNDO: u32 = 5;
     pub const UNDO_OF_BANS: u32 = 6;
-    pub const FIRST_DATE: u32 = 7;
+    pub const UNDO_WITHDRAWN: u32 = 7;
+    pub const FIRST_DATE: u32 = 8;
 
     pub fn kind(self) -> RulingKind {
         match self.until {
             0 | Self::UNMARKED_UNDO_OF_BANS => RulingKind::Unmarked,
             Self::REACH => RulingKind::Reach,
             Self::APPROVAL => RulingKind::Approval,
-            Self::UNDO | Self::UNDO_OF_BANS => RulingKind::Undo,
+            Self::UNDO | Self::UNDO_OF_BANS | Self::UNDO_WITHDRAWN => RulingKind::Undo,
             Self::LIFT | Self::FIRST_DATE.. => RulingKind::Ban,
         }
     }

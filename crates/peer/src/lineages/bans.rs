@@ -9,6 +9,7 @@
 mod legacy;
 mod outgoing;
 mod standing;
+mod stolen;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,7 +64,7 @@ pub(crate) struct Bans {
     /// Each signer's latest on each subject, with its page's serial and id.
     rulings: BTreeMap<(Subject, KeyPrefix), (Ruling, u32, u64)>,
     pages_by: Map<PeerId, usize>,
-    /// The subjects of undos of bans, each with its signer.
+    /// Where to look for undos of bans: each subject with its signer. The ruling may have been replaced or dropped since.
     called_stolen: BTreeSet<(KeyPrefix, PeerId)>,
     /// A bit for each bucket that has changed since it was stored.
     unstored: u128,
@@ -206,13 +207,6 @@ impl Bans {
         staff.any(|&it| prefix(it) == key)
     }
 
-    /// The keys of earlier founders that the founder has declared stolen.
-    pub fn stolen_keys(&self) -> impl Iterator<Item = KeyPrefix> {
-        let founder = self.staff.as_ref().map(|it| it.founder);
-        let own = self.called_stolen.iter().filter(move |(key, by)| Some(*by) == founder && *key != prefix(*by));
-        own.map(|(key, _)| *key)
-    }
-
     /// This peer and those above it, up to the nearest moderator or founder.
     fn below_staff<'a>(&self, lineage: &'a Lineage) -> impl Iterator<Item = &'a Lineage> {
         lineage.ancestry().take_while(move |&it| match &self.staff {
@@ -226,7 +220,7 @@ impl Bans {
     pub fn ban_of(&self, lineage: &Lineage) -> Option<(Ruling, &BanPage)> {
         (!self.is_empty()).then_some(())?;
         // The guests of a stolen key came by its owner's invites.
-        let takes_it = |it: &&Lineage| *it == lineage || self.stolen_keys().all(|key| key != prefix(it.peer()));
+        let takes_it = |it: &&Lineage| *it == lineage || !self.is_stolen(it.peer());
         let rulings = self.below_staff(lineage).filter(takes_it).filter_map(|it| self.ruling_on(prefix(it.peer())));
         rulings.filter(|(it, _)| self.date < it.until).max_by_key(|(it, _)| it.until)
     }

@@ -271,12 +271,13 @@ impl Expulsions {
         targets.flat_map(|target| self.taking(target)).any(|other| other.depth < it.depth)
     }
 
-    pub fn disown(&mut self, signer: KeyPrefix) {
-        if self.disowned.contains(&signer) {
+    /// The expulsions of a key that is no longer among these come back from the peers that never disowned it.
+    pub fn set_disowned(&mut self, signers: Vec<KeyPrefix>) {
+        if self.disowned == signers {
             return;
         }
-        self.disowned.push(signer);
-        self.all.retain(|_, it| prefix(it.signed.by) != signer);
+        self.all.retain(|_, it| !signers.contains(&prefix(it.signed.by)));
+        self.disowned = signers;
         let covered = std::mem::take(&mut self.covered);
         self.add(covered);
         self.index();

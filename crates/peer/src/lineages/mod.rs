@@ -125,9 +125,6 @@ impl Lineages {
     }
 
     pub fn set_staff(&mut self, staff: Staff) {
-        if staff.is_first_key_stolen {
-            self.expulsions.disown(bans::prefix(staff.first_key));
-        }
         self.bans.set_staff(staff);
         self.disown_stolen_keys();
     }
@@ -135,9 +132,7 @@ impl Lineages {
     /// Returns whether that undoes any expulsion.
     pub fn disown_stolen_keys(&mut self) -> bool {
         let before = self.expulsions.digest();
-        for key in self.bans.stolen_keys() {
-            self.expulsions.disown(key);
-        }
+        self.expulsions.set_disowned(self.bans.stolen_keys());
         self.expulsions.digest() != before
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::{Inbox, MAX_REPORT, Newcomer, Reply, Tag};
+use protocol::{Inbox, MAX_REPORT, NO_AVATAR, Newcomer, Reply, Tag};
 use wire::{Bytes, CellId, Map, PlayerId, printable};
 
 use crate::cell::{Declined, Matter, Submission, tree};
@@ -110,7 +110,7 @@ impl Peer {
                 self.env.net.reply(client, Reply::Inbox { tag, inbox });
             }
             ModerationAnswer::Located(Some(_)) => self.env.net.reply(client, Reply::Located { tag, cell }),
-            ModerationAnswer::Located(None) => self.decline(asker, "that key has no avatar in this world".into()),
+            ModerationAnswer::Located(None) => self.decline(asker, NO_AVATAR.into()),
             ModerationAnswer::BannedKeys(keys) => {
                 let (mut list, keys) =
                     (self.ban_list(), Map::from_iter(keys.into_iter().map(|it| (digits(prefix(it)), it))));

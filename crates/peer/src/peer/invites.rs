@@ -450,6 +450,11 @@ impl Peer {
     fn expel(&mut self, invite: &Found, guest: Option<PeerId>, has_cell_answered: bool) -> Result<(), &'static str> {
         let (net, maker, branch) = (&self.env.net, invite.maker.peer(), invite.maker.branch_of(invite.key));
         let by = &net.identity;
+        if net.lineages.bans.is_stolen(by.id()) {
+            return Err(
+                "nobody was expelled: your key has been declared stolen, so its expulsions are void. Use `ban`",
+            );
+        }
         let expulsion = match guest.map(|guest| self.scope(invite, guest, has_cell_answered)) {
             Some(scope) => Expulsion::sign_with(scope, by, &invite.maker, invite.key, guest),
             None => Expulsion::sign(by, &invite.maker, invite.key, None),

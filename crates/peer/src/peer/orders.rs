@@ -90,7 +90,7 @@ impl Peer {
         if let (Some(text), Some(seen), false) = (&patch.amendment.tables, &patch.seen_tables, patch.dry_run)
             && let Ok(written) = self.env.game.read_tables(seen, &seen_tables::split(text).1)
         {
-            self.signer.seen_tables.note_written(seen, written.encoded);
+            self.signer.seen_tables.note_written(text, seen, written.encoded);
             self.store_seen_tables();
         }
         Reply::Ordered { tag, order: self.terms().number, changes }

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, Hash, decode, encode};
 
 const FOOTER: &str = "# Keep this line, so that no later patch is undone. Edited from tables ";
+/// It tells two readings of the same tables apart.
+const AGAIN: char = '+';
 /// Each takes up to 12 kB.
 const KEPT: usize = 16;
 
@@ -37,29 +39,43 @@ impl SeenTables {
 
     /// Returns their footer.
     pub fn note_read(&mut self, tables: Bytes) -> String {
-        let name = name_of(&tables);
-        self.0.retain(|(it, _)| *it != name);
-        self.0.drain(..(self.0.len() + 1).saturating_sub(KEPT));
-        self.0.push((name.clone(), tables));
+        // The same tables may be back in force, and an earlier text of them has been patched from.
+        let mut name = name_of(&tables);
+        while self.named(&name).is_some_and(|it| *it != tables) {
+            name.push(AGAIN);
+        }
+        self.keep(&name, tables);
         format!("\n{FOOTER}{name}\n")
     }
 
-    /// A client that had seen the tables `before` has patched them. It may edit the same text again, or an earlier one.
-    pub fn note_written(&mut self, before: &Bytes, after: Bytes) {
-        // They may have been read on another machine.
-        self.note_read(before.clone());
+    /// A client that had seen the tables `before` has patched them with this text. It may edit that again, or an earlier one.
+    pub fn note_written(&mut self, text: &str, before: &Bytes, after: Bytes) {
         for (_, tables) in self.0.iter_mut().filter(|(_, tables)| tables == before) {
             tables.clone_from(&after);
         }
-        self.note_read(after);
+        match split(text).0 {
+            Some(name) => self.keep(name, after),
+            None => _ = self.note_read(after),
+        }
     }
 
     /// What the writer of this text has seen. `None` if it names tables that are neither remembered nor in force.
     pub fn behind(&self, text: &str, in_force: &Bytes) -> Option<Bytes> {
-        match split(text).0 {
-            None => Some(self.0.last().map(|(_, tables)| tables.clone()).unwrap_or_default()),
-            Some(name) if name == name_of(in_force) => Some(in_force.clone()),
-            Some(name) => self.0.iter().find(|(it, _)| it == name).map(|(_, tables)| tables.clone()),
-        }
+        let Some(name) = split(text).0 else {
+            return Some(self.0.last().map(|(_, tables)| tables.clone()).unwrap_or_default());
+        };
+        // They may have been read on another machine.
+        let is_in_force = name.trim_end_matches(AGAIN) == name_of(in_force);
+        self.named(name).or(is_in_force.then_some(in_force)).cloned()
+    }
+
+    fn named(&self, name: &str) -> Option<&Bytes> {
+        self.0.iter().find(|(it, _)| it == name).map(|(_, tables)| tables)
+    }
+
+    fn keep(&mut self, name: &str, tables: Bytes) {
+        self.0.retain(|(it, _)| it != name);
+        self.0.drain(..(self.0.len() + 1).saturating_sub(KEPT));
+        self.0.push((name.into(), tables));
     }
 }

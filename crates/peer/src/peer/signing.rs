@@ -52,9 +52,7 @@ pub(super) enum Change {
     /// It was signed elsewhere.
     Published(Box<Order>),
     /// Of this peer's pending takeover.
-    Settlement {
-        is_stolen: bool,
-    },
+    Settlement,
 }
 
 /// An order that nobody has taken yet.
@@ -144,8 +142,7 @@ impl Request {
 
     /// It goes on as the settlement of the takeover that it has made.
     fn settle(&mut self, now: Time) {
-        let is_stolen = matches!(self.change, Change::Staff(StaffChange::TakeOver { is_stolen: true, .. }));
-        self.change = Change::Settlement { is_stolen };
+        self.change = Change::Settlement;
         self.enter(now, Step::Reading);
     }
 
@@ -172,7 +169,7 @@ impl Peer {
         let now = self.env.net.now;
         if now >= self.signer.settle_at && self.signer.requests.is_empty() && self.has_takeover_to_settle() {
             self.signer.settle_at = now + SETTLE_EVERY;
-            self.signer.requests.push_back(Request::new(None, Change::Settlement { is_stolen: false }, now));
+            self.signer.requests.push_back(Request::new(None, Change::Settlement, now));
         }
     }
 
@@ -218,7 +215,7 @@ impl Peer {
             (Ok(Some(changes)), Some((client, tag))) => {
                 let reply = match &request.change {
                     Change::Patch(patch) => self.confirm_patch(tag, patch, changes),
-                    Change::Staff(_) | Change::Settlement { .. } => Reply::Bans { tag, list: self.ban_list() },
+                    Change::Staff(_) | Change::Settlement => Reply::Bans { tag, list: self.ban_list() },
                     Change::Published(order) => Reply::Ordered { tag, order: order.terms.number, changes },
                 };
                 self.on_rulings_changed();
@@ -273,7 +270,7 @@ impl Peer {
             // Another was taken in its place, so it can never be.
             Step::Offered(it) if net.orders.latest().is_some_and(|latest| !latest.may_follow(&it.order)) => {}
             Step::Offered(it) if it.order.is_lock() => {}
-            Step::Offered(_) if matches!(request.change, Change::Settlement { .. }) => {}
+            Step::Offered(_) if matches!(request.change, Change::Settlement) => {}
             // A later order has followed either this one or its rival.
             Step::Offered(_) => return Err(UNKNOWN.into()),
         }
@@ -286,7 +283,7 @@ impl Peer {
 
     /// The root has yet to take up this peer's latest order, and never will if a thief has made its rules up.
     fn on_root_behind(&mut self, request: &Request, root: Root) -> Progress {
-        if let Change::Settlement { is_stolen: true } = request.change
+        if let Change::Settlement = request.change
             && let Some(order) = self.settlement_without_thiefs_rules(root.rules.unwrap_or(self.env.game.base()))?
         {
             self.env.take_order(order);
@@ -300,7 +297,7 @@ impl Peer {
             Change::Patch(patch) => self.draft_patch(patch).map_err(|why| format!("nothing was ordered: {why}"))?,
             Change::Staff(change) => self.draft_staff_change(change)?,
             Change::Published(order) => self.draft_published(order)?,
-            Change::Settlement { .. } => self.draft_settlement()?,
+            Change::Settlement => self.draft_settlement()?,
         };
         if draft.is_none() && request.is_takeover() {
             request.settle(self.env.net.now);
@@ -362,7 +359,7 @@ impl Peer {
     fn has_rulings_for(&self, request: &Request, root: Option<Root>) -> Result<bool, String> {
         let net = &self.env.net;
         match (&request.change, self.ban_sync.completeness(net, Asker::Signer)) {
-            (Change::Patch(_) | Change::Published(_) | Change::Settlement { .. }, _) => Ok(true),
+            (Change::Patch(_) | Change::Published(_) | Change::Settlement, _) => Ok(true),
             (_, Completeness::Whole) => Ok(true),
             (Change::Staff(change), _) if !change.adopts_rulings() => Ok(true),
             (_, Completeness::Alone) if root.is_some_and(|it| it.coordinator.id == net.me.id) => Ok(true),
@@ -385,9 +382,7 @@ impl Peer {
         match request.step {
             Step::TakingOver(_) => self.spread_takeover(request),
             // The takeover holds all the same.
-            _ if matches!(request.change, Change::Settlement { .. }) => {
-                self.draft_settlement().map(|_| Some(Vec::new()))
-            }
+            _ if matches!(request.change, Change::Settlement) => self.draft_settlement().map(|_| Some(Vec::new())),
             Step::Reading => Err(if is_fetching { STILL_FETCHING } else { NO_ROOT }.into()),
             Step::Offered(_) => Err(UNKNOWN.into()),
         }

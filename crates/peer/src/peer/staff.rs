@@ -13,6 +13,8 @@ use crate::{ClientId, Peer};
 
 const FOUNDER_ALREADY: &str =
     "you are the founder already. To replace your key, join with a new one, and take over there";
+const NOT_AS_STOLEN: &str = "nothing was done: you have taken over without --stolen, which made the replaced key's bans your \
+                             own. See `driftmoor bans`, and use `unban` and `ban`";
 
 pub(super) enum StaffChange {
     Appoint(PeerId),
@@ -118,7 +120,10 @@ impl Peer {
         {
             let has_replaced_first_key = last.takeovers() == 1 && staff.first_key != me;
             if !is_stolen || !has_replaced_first_key || staff.is_first_key_stolen {
-                return if last.has_pending_takeover() { Ok(None) } else { Err(FOUNDER_ALREADY.into()) };
+                if !last.has_pending_takeover() {
+                    return Err(FOUNDER_ALREADY.into());
+                }
+                return if is_stolen && !self.is_replacing_a_thief() { Err(NOT_AS_STOLEN.into()) } else { Ok(None) };
             }
         }
         self.use_recovery_key(key, is_stolen)
@@ -169,10 +174,11 @@ impl Peer {
         let (order, mut rulings) = (last.taken_over(&net.world, &recovery, me, is_stolen), Vec::new());
         if staff.founder != me {
             rulings = self.rulings_in_place_of(staff.founder, is_stolen);
+            rulings.extend(bans.withdraw_marks(me, staff.founder, is_stolen));
         }
         // A plain takeover has adopted those bans, or their lifts.
         if is_stolen {
-            let mut stolen = BTreeSet::from_iter(bans.stolen_keys().filter(|_| staff.founder != me));
+            let mut stolen = BTreeSet::from_iter(bans.stolen_keys().into_iter().filter(|_| staff.founder != me));
             stolen.insert(prefix(staff.founder));
             stolen.extend(order.staff().is_first_key_stolen.then_some(prefix(staff.first_key)));
             stolen.remove(&prefix(me));

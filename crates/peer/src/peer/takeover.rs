@@ -39,6 +39,12 @@ impl Peer {
         self.env.net.orders.pending().is_some_and(|it| it.staff().founder == self.env.net.me.id)
     }
 
+    /// Whether a takeover is pending over the order of a founder whose key is stolen.
+    pub(super) fn is_replacing_a_thief(&self) -> bool {
+        let net = &self.env.net;
+        net.orders.pending().is_some_and(|it| net.lineages.bans.is_stolen(it.as_signed().staff().founder))
+    }
+
     /// `None` if the takeover is settled already.
     pub(super) fn draft_settlement(&self) -> Result<Option<Draft>, String> {
         if self.has_takeover_to_settle() {
@@ -54,7 +60,11 @@ impl Peer {
     /// lacks them, and so do most other peers. Such an order keeps everybody out of play.
     pub(super) fn settlement_without_thiefs_rules(&self, roots: RulesId) -> Result<Option<Order>, String> {
         let net = &self.env.net;
-        let Some(pending) = net.orders.pending().filter(|_| self.has_takeover_to_settle()) else { return Ok(None) };
+        let Some(pending) =
+            net.orders.pending().filter(|_| self.has_takeover_to_settle() && self.is_replacing_a_thief())
+        else {
+            return Ok(None);
+        };
         let (ordered, thief) = (pending.rules(), pending.as_signed().staff().founder);
         let others = net.present().into_iter().filter(|it| it.id != thief && it.id != net.me.id);
         let versions = Vec::from_iter(others.map(|it| net.vitals(it.id).rules).filter(|told| *told > 0));

@@ -13,16 +13,16 @@ use crate::moderation::appoint;
 use crate::small_worlds::world_of;
 use crate::telling::{Telling, secs};
 
-const MO: PeerNo = PeerNo(1);
-const MAX: PeerNo = PeerNo(2);
-const BO: PeerNo = PeerNo(3);
-const CY: PeerNo = PeerNo(4);
+pub const MO: PeerNo = PeerNo(1);
+pub const MAX: PeerNo = PeerNo(2);
+pub const BO: PeerNo = PeerNo(3);
+pub const CY: PeerNo = PeerNo(4);
 
-fn recovery_key() -> KeyText {
+pub fn recovery_key() -> KeyText {
     KeyText::of(&Identity::from_secret([1; 32]))
 }
 
-fn moderated_world() -> Sim {
+pub fn moderated_world() -> Sim {
     let mut sim = Sim::story("peers.online = 6");
     moderate(&mut sim, FOUNDER, Moderation::NameRecoveryKey { key: recovery_key() }).unwrap();
     [MO, MAX].into_iter().for_each(|moderator| appoint(&mut sim, moderator));
@@ -42,17 +42,17 @@ fn dismiss(sim: &mut Sim, moderator: PeerNo, undo: bool) -> bool {
     is_done
 }
 
-fn take_over(sim: &mut Sim, heir: PeerNo, stolen: bool) {
+pub fn take_over(sim: &mut Sim, heir: PeerNo, stolen: bool) {
     moderate(sim, heir, Moderation::TakeOver { key: recovery_key(), stolen }).unwrap();
     sim.run_for(secs(40));
 }
 
-fn guest_of(sim: &mut Sim, host: PeerNo) -> PeerNo {
+pub fn guest_of(sim: &mut Sim, host: PeerNo) -> PeerNo {
     let single = invite(sim, host, uses(1));
     admit(sim, &single)
 }
 
-fn expels_its_guest(sim: &mut Sim, host: PeerNo) -> bool {
+pub fn expels_its_guest(sim: &mut Sim, host: PeerNo) -> bool {
     let used = invitations(sim, host, host).into_iter().find(|it| it.uses == Some(1)).unwrap();
     let reply = sim.ask(host, |tag| Request::Expel { tag, maker: used.maker, invite: used.id, guest: None });
     sim.run_for(secs(15));

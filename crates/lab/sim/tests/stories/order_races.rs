@@ -158,6 +158,30 @@ fn so_they_are_after_a_restart_after_a_look_at_the_later_ones_and_on_another_mac
 }
 
 #[test]
+fn a_file_that_is_edited_again_does_not_undo_a_patch_that_took_its_first_edit_back() {
+    let mut sim = studio();
+    let hers = tables(&mut sim, FOUNDER).replacen("\"Plank\"", "\"Board\"", 1);
+    assert!(orders(&mut sim, FOUNDER, file(&hers, "", "")));
+    sim.run_for(secs(15));
+    let his = tables(&mut sim, DEPUTY);
+    assert!(orders(&mut sim, DEPUTY, file(&his, "\"Board\"", "\"Plank\"")));
+    sim.run_for(secs(15));
+    assert!(!orders(&mut sim, FOUNDER, file(&hers, "\"Rope\"", "\"Cord\"")));
+    let later = tables(&mut sim, FOUNDER);
+    assert!(!orders(&mut sim, FOUNDER, file(&hers, "\"Rope\"", "\"Cord\"")));
+    assert!(orders(&mut sim, FOUNDER, file(&later, "\"Plank\"", "\"Board\"")));
+}
+
+#[test]
+fn one_file_can_be_edited_more_often_than_readings_are_kept() {
+    let mut sim = studio();
+    let hers = tables(&mut sim, FOUNDER);
+    for letter in 'a'..='t' {
+        assert!(orders(&mut sim, FOUNDER, file(&hers, "\"Plank\"", &format!("\"Board{letter}\""))), "at {letter}");
+    }
+}
+
+#[test]
 fn not_even_the_founder_orders_past_a_root_that_does_not_hear_the_request() {
     let mut sim = studio();
     sim.peers().for_each(|peer| update(&mut sim, peer));

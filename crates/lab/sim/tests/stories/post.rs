@@ -139,6 +139,9 @@ fn a_player_whose_crossing_waits_for_a_frozen_destination_posts_nothing_until_th
     let since = sim.now();
     post(&mut sim, journey.traveller, friend, 0);
     assert!(sim.was_told(journey.traveller, since, is_posted));
+    sim.gets_through(60, friend);
+    let Reply::Peek { scene, .. } = sim.ask(friend, |tag| Request::Peek { tag, cell: None }) else { panic!("no mail") };
+    assert_eq!(scene.friends.iter().map(|it| it.received.len()).sum::<usize>(), 1, "neither refused letter has come");
 }
 
 #[test]

@@ -129,12 +129,17 @@ fn thiefs_order(sim: &Sim, change: impl FnOnce(&mut OrderTerms)) -> Order {
     Order::sign(&thief, world, None, terms).unwrap()
 }
 
-fn after_a_thiefs_made_up_rules() -> Sim {
+fn under_a_thiefs_made_up_rules() -> (Sim, KeyText) {
     let mut sim = studio();
     let key = name_recovery_key(&mut sim);
     let order = thiefs_order(&sim, |terms| terms.charter.rules = RulesId { version: 999, fingerprint: [9; 6] });
     sim.ask(FOUNDER, |tag| Request::Publish { tag, order: Data(encode(&order)) });
     sim.within(30, "it has spread", |sim| [BO, HEIR].iter().all(|it| sim.status(*it).in_force.rules == 999));
+    (sim, key)
+}
+
+fn after_a_thiefs_made_up_rules() -> Sim {
+    let (mut sim, key) = under_a_thiefs_made_up_rules();
     take_over(&mut sim, &key, true);
     settles(&mut sim, BO);
     sim
@@ -157,6 +162,19 @@ fn rules_that_a_thief_has_made_up_end_with_its_office() {
     sim.gets_through(60, BO);
     assert_eq!(sim.status(BO).in_force.rules, rules::base().version);
     assert!(orders(&mut sim, HEIR, adding("barrel", "Round.")));
+}
+
+#[test]
+fn so_they_do_if_the_root_answers_only_after_the_heir_has_restarted() {
+    let (mut sim, key) = under_a_thiefs_made_up_rules();
+    let cut = sim.partition(&[HEIR], Direction::Both);
+    assert!(take_over(&mut sim, &key, true).is_takeover_pending);
+    sim.run_for(secs(5));
+    sim.crash(HEIR, DiskFate::Kept);
+    sim.restart(HEIR);
+    sim.mend(cut);
+    settles(&mut sim, BO);
+    assert_eq!(sim.status(BO).in_force.rules, rules::base().version);
 }
 
 #[test]

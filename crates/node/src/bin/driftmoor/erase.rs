@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use api::Audit;
+use api::{Audit, NO_AVATAR};
 use driftmoor::cli::complain;
-use driftmoor::cli::players::{Digits, cells_that_list, shown};
+use driftmoor::cli::players::{Digits, cells_that_list, is_listed, shown};
 use driftmoor::cli::text::Sheet;
 use rules::{Action, Breach, Erasure, plain_name, read_page};
 use wire::{CellId, Data, Hash, PlayerId, Tick};
@@ -91,7 +91,12 @@ pub async fn erase(dir: &Path, named: Option<u32>, what: What) -> Result<String>
         What::Name { player } => Erasure::Name { player: key(player).await? },
     };
     if let (Erasure::Name { player }, None) = (what, named) {
-        let done = erase_name(&client, player).await?;
+        let done = match erase_name(&client, player).await {
+            Err(why) if why.to_string() == NO_AVATAR && is_listed(dir, player).await? => {
+                "Erased from the inbox and the lists of invites. That key has no avatar yet.".into()
+            }
+            done => done?,
+        };
         return erase_first_name(&client, dir, player).await.map(|()| done);
     }
     let old = sealed.map(|_| contents).unwrap_or_default();
@@ -120,7 +125,7 @@ async fn erase_name(client: &Client, player: PlayerId) -> Result<String> {
 
 /// The one under which the player joined, which invites and the inbox keep.
 async fn erase_first_name(client: &Client, dir: &Path, player: PlayerId) -> Result<()> {
-    const LEFT: &str = "the avatar has lost its name, but `invites` or `inbox` may still show it. Try again later";
+    const LEFT: &str = "no avatar has that name now, but `invites` or `inbox` may still show it. Try again later";
     let (cells, is_complete) = cells_that_list(dir, &rules::Driftmoor, player).await.context(LEFT)?;
     for cell in cells {
         client.intervene(cell, erasure_of_name(player)).await.context(LEFT)?;

@@ -78,7 +78,8 @@ impl Bans {
     /// The founder is exempt, since the rulings that she adopts keep their dates.
     fn undo_of(&self, signer: PeerId) -> Option<Ruling> {
         let founder = self.staff.as_ref().map(|it| it.founder).filter(|it| *it != signer)?;
-        self.signed_by(founder, (prefix(signer), Undo)).max(self.signed_by(founder, (undo_name(signer), Unmarked)))
+        let undo = self.signed_by(founder, (prefix(signer), Undo)).filter(|it| it.until != Ruling::UNDO_WITHDRAWN);
+        undo.max(self.signed_by(founder, (undo_name(signer), Unmarked)))
     }
 
     fn is_valid(&self, signer: PeerId, ruling: Ruling) -> bool {
@@ -88,7 +89,7 @@ impl Bans {
         })
     }
 
-    fn overruled_before(&self, key: KeyPrefix) -> u32 {
+    pub(super) fn overruled_before(&self, key: KeyPrefix) -> u32 {
         self.bans_and_lifts(key).map(|(_, page)| self.reach(page.by, key)).max().unwrap_or(0)
     }
 
@@ -141,7 +142,9 @@ impl Bans {
         let earlier = self.valid_on((prefix(signer), Undo)).chain(self.valid_on((undo_name(signer), Unmarked)));
         let dates = self.rulings_of(signer).map(|(_, it)| it.date.saturating_add(1));
         let dates = dates.filter(|date| date.saturating_sub(self.date) < MAX_SKEW);
-        (prefix(signer), Ruling { date: dates.fold(self.date_after(earlier), u32::max), until: Ruling::UNDO })
+        // It takes the place of her last undo, which may be what marks the key as stolen.
+        let until = if self.is_stolen(signer) { Ruling::UNDO_OF_BANS } else { Ruling::UNDO };
+        (prefix(signer), Ruling { date: dates.fold(self.date_after(earlier), u32::max), until })
     }
 
     /// The same for a stolen key, whose approvals and lifts she adopts.
