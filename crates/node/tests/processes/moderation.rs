@@ -223,7 +223,7 @@ async fn an_erased_name_leaves_the_inbox_and_its_inviters_list() {
 async fn so_does_that_of_a_newcomer_who_waits_for_approval() {
     let mut world = World::of(2).await;
     let link = ok(&world, 1, &["invite", "--approval"]).await;
-    let troll = world.add(&["join", link.trim()]).await;
+    let troll = world.add_outsider(&["join", link.trim()]).await;
     let (player, founder) = (world.client(troll).player(), world.client(0));
     let listed = async || founder.inbox().await.ok()?.newcomers.into_iter().find(|it| it.player == player);
     assert_ne!(eventually("it is in the inbox", listed).await.name, "");

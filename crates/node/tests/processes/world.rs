@@ -68,12 +68,18 @@ impl World {
 
     /// Starts a peer in the next folder, and waits until its player is in play.
     pub async fn add(&mut self, command: &[&str]) -> usize {
+        let peer = self.add_outsider(command).await;
+        within(&format!("peer {peer} to be in play"), self.client(peer).scene()).await;
+        peer
+    }
+
+    /// The same for one who may never be let in.
+    pub async fn add_outsider(&mut self, command: &[&str]) -> usize {
         let peer = self.peers.len();
         let (addr, name) = (format!("{}:0", self.ip(peer)), format!("P{peer}"));
         let process =
             Some(self.spawn(peer, &[command, &["--listen", &addr, "--http", &addr, "--name", &name]].concat()));
         let client = eventually("a peer to start", async || Client::in_folder(self.folder(peer)).await.ok()).await;
-        within(&format!("peer {peer} to be in play"), client.scene()).await;
         self.peers.push(Peer { process, client });
         peer
     }

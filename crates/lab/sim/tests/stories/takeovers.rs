@@ -199,3 +199,21 @@ fn what_a_replaced_key_signs_while_the_takeover_is_pending_counts_nowhere_else()
     sim.run_for(secs(30));
     assert_eq!([FOUNDER, DEPUTY].map(|peer| list(&mut sim, peer).moderators.len()), [1, 0]);
 }
+
+#[test]
+#[should_panic(expected = "known issue 1587: the confirmed ban is lost")]
+fn a_confirmed_ban_outlasts_two_pending_takeovers() {
+    let mut sim = Sim::story("peers.online = 8");
+    let key = name_recovery_key(&mut sim);
+    sim.run_for(secs(15));
+    let cut = sim.partition(&[HEIR, LAGGARD], Direction::Both);
+    sim.run_for(secs(15));
+    ban(&mut sim, FOUNDER, TROLL, None).unwrap();
+    moderate(&mut sim, LAGGARD, Moderation::TakeOver { key: key.clone(), stolen: false }).unwrap();
+    sim.run_for(secs(5));
+    assert!(take_over(&mut sim, &key, false).is_takeover_pending);
+    sim.mend(cut);
+    settles(&mut sim, BO);
+    sim.run_for(secs(120));
+    assert!(list(&mut sim, BO).count == 1, "known issue 1587: the confirmed ban is lost");
+}
