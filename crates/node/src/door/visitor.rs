@@ -101,7 +101,7 @@ impl Visitor {
             udp,
             is_ipv6,
             outbox,
-            line: Line::new(page.is_some()),
+            line: Line::new(page.is_some(), door.app.json.write),
             doors: None,
             step: door.step.clone(),
             spoke_at: Time(0),
@@ -181,7 +181,7 @@ impl Visitor {
                     self.peer.renew_loan(now, loan);
                 }
             }
-            FromPage::Door(ToDoor::DoorCount { bytes }) => self.line.confirm(bytes),
+            FromPage::Door(ToDoor::DoorCount { bytes }) => self.line.confirm(now, bytes),
             FromPage::Door(ToDoor::DoorPulse | ToDoor::DoorVisit { .. }) => {}
         }
     }
@@ -224,15 +224,15 @@ impl Visitor {
         let asks = (!questions.is_empty()).then_some(FromDoor::DoorAsks { questions });
         let memory = self.peer.take_memory().map(FromDoor::DoorMemory);
         for message in [memory, asks, self.news_of_doors(now), self.warning(now)].iter().flatten() {
-            self.line.push(Kind::Other, json(message));
+            self.line.push(now, Kind::Other, json(message));
         }
         for reply in replies {
-            self.line.push(Kind::of(&reply), self.outbox.text_of(reply));
+            self.line.push(now, Kind::of(&reply), self.outbox.text_of(reply));
         }
         let pulse = || (now - self.spoke_at >= PULSE).then(|| json(&FromDoor::DoorPulse));
-        let Some(first) = self.line.pop().or_else(pulse) else { return };
+        let Some(first) = self.line.pop(now).or_else(pulse) else { return };
         self.outbox.push_text(first);
-        while let Some(next) = self.line.pop() {
+        while let Some(next) = self.line.pop(now) {
             self.outbox.push_text(next);
         }
         self.spoke_at = now;
