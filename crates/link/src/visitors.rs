@@ -36,9 +36,13 @@ impl Links {
 
     /// The peer that a door runs for this player at this address.
     pub fn visitor_at(&self, player: PlayerId, addr: SocketAddr) -> Option<Contact> {
-        let is_it =
-            |link: &&Link| link.contact.addr == addr && link.visitor.as_ref().is_some_and(|it| it.player == player);
-        self.table.iter().map(|(_, link)| link).find(is_it).map(|link| link.contact)
+        self.visitors_of(player).find(|it| it.addr == addr)
+    }
+
+    /// The peers that doors run for this player, or have lately run.
+    pub fn visitors_of(&self, player: PlayerId) -> impl Iterator<Item = Contact> {
+        let is_its = move |link: &&Link| link.visitor.as_ref().is_some_and(|it| it.player == player);
+        self.table.iter().map(|(_, link)| link).filter(is_its).map(|link| link.contact)
     }
 
     /// When anybody was last heard whom this door can reach only by UDP.

@@ -125,7 +125,7 @@ impl BanSync {
             BanTalk::Want { bucket, have } => {
                 let lacked = bans.bucket(bucket).filter(|(id, _)| !have.contains(id));
                 let pages = lacked.map(|(_, page)| page.clone()).take(MAX_PAGES).collect();
-                net.send(&from, Message::Bans(BanTalk::Pages { pages, is_news: false }));
+                net.send_ban_pages(&from, pages, false);
             }
             BanTalk::Pages { pages, is_news } => {
                 let news = bans.merge(&net.world, pages);
@@ -140,7 +140,7 @@ impl BanSync {
             BanTalk::IsApproved(key) => {
                 if let Some(page) = bans.approval_of(key).filter(|page| bans.passes_on(page)).cloned() {
                     (key == net.player_at(from.id)).then(|| show_moderators(net, &from));
-                    net.send(&from, Message::Bans(BanTalk::Pages { pages: vec![page], is_news: false }));
+                    net.send_ban_pages(&from, vec![page], false);
                 }
             }
         }
@@ -165,7 +165,7 @@ impl BanSync {
         }
         let far = net.rng.choice(net.overlay.contacts().into_iter().take(net.overlay.len()));
         for peer in [(); FANOUT].map(|()| net.any_warm_acquaintance()).into_iter().flatten().chain(far) {
-            net.send(&peer, Message::Bans(BanTalk::Pages { pages: pages.clone(), is_news: true }));
+            net.send_ban_pages(&peer, pages.clone(), true);
         }
     }
 
@@ -185,7 +185,7 @@ pub(crate) fn offer(net: &mut Net, peer: &Contact) {
     let ban = net.lineage(peer.id).and_then(|it| bans.ban_of(it)).map(|(_, page)| page);
     if let Some(page) = ban.filter(|page| bans.passes_on(page)).cloned() {
         show_moderators(net, peer);
-        net.send(peer, Message::Bans(BanTalk::Pages { pages: vec![page], is_news: true }));
+        net.send_ban_pages(peer, vec![page], true);
     } else if digest != 0 {
         net.send(peer, Message::Bans(BanTalk::Digest(digest)));
     }

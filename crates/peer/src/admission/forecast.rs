@@ -2,7 +2,7 @@
 //!
 //! An expulsion takes a place in the tree of invites, and a key may have several. The lineage that it last showed this peer
 //! does not tell, for it may have moved since. So every maker's home cell is asked, from the founder down.
-//! The cells know which places a key has. Only its own peer knows which it uses, and whether it has begun to join by an
+//! The cells know which places a key has. Only its own peer, or its page, knows which it uses, and whether it has begun to join by an
 //! invite that has yet to record it, so that is asked too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -31,16 +31,16 @@ pub(crate) struct Walk {
     answered: BTreeSet<PeerId>,
     /// Each with its maker.
     invites: Vec<(Lineage, Invitation)>,
-    /// When each key was asked which of its places it uses.
-    questioned: BTreeMap<PeerId, Time>,
-    /// Those of them who have shown a lineage since.
+    /// The peers and pages that were asked which of its places their key uses, each with that key and when.
+    questioned: BTreeMap<PeerId, (PeerId, Time)>,
+    /// Those of them that have shown a lineage since.
     shown: BTreeSet<PeerId>,
 }
 
 impl Walk {
     /// It begins with all the makers that are known already, so that silent cells are waited for together.
     pub fn new(lineages: &Lineages, targets: Vec<Expellee>) -> Self {
-        let known = lineages.own.iter().chain(lineages.known()).flat_map(Lineage::ancestry);
+        let known = lineages.all().flat_map(Lineage::ancestry);
         let (founder, others): (Vec<_>, Vec<_>) = known.partition(|it| it.inviter().is_none());
         let others = BTreeSet::from_iter(others.into_iter().map(Lineage::peer));
         let founder = founder.first().map(|it| it.peer());
@@ -96,25 +96,33 @@ impl Walk {
     pub fn question(&mut self, net: &mut Net) -> bool {
         let Forecast { uncertain, unconfirmed, .. } = self.forecast(&net.lineages);
         for Guest { peer, .. } in uncertain.into_iter().chain(unconfirmed) {
-            let is_due = self.questioned.len() < MAX_QUESTIONED && !self.questioned.contains_key(&peer);
-            if let Some(contact) = net.links.contact(peer).filter(|_| is_due) {
-                self.questioned.insert(peer, net.now);
-                net.send(&contact, Message::Admission(AdmissionTalk::Who));
+            for contact in Vec::from_iter(net.links.contact(peer).into_iter().chain(net.links.visitors_of(peer))) {
+                if self.questioned.len() < MAX_QUESTIONED && !self.questioned.contains_key(&contact.id) {
+                    self.questioned.insert(contact.id, (peer, net.now));
+                    net.send(&contact, Message::Admission(AdmissionTalk::Who));
+                }
             }
         }
-        self.questioned.iter().any(|(peer, &at)| !self.shown.contains(peer) && net.now - at < SHOW_WITHIN)
+        self.questioned.iter().any(|(peer, &(_, at))| !self.shown.contains(peer) && net.now - at < SHOW_WITHIN)
     }
 
     /// The places to which `Peer::follow` goes once the targets are expelled, or has gone.
     fn followed(&self, lineages: &Lineages) -> Vec<Expellee> {
         let Some(me) = lineages.own.as_ref().map(Lineage::peer) else { return Vec::new() };
-        let place = |guest| {
-            let shown = lineages.of(guest).filter(|it| !takes_lineage(&self.targets, it))?;
+        let place = |peer| {
+            let shown = lineages.of(peer).filter(|it| !takes_lineage(&self.targets, it))?;
             let maker = shown.inviter().filter(|it| it.passes_through(me))?.peer();
             let is_open = lineages.expulsions.expeller(shown).is_none_or(|by| by == me);
-            is_open.then_some(Expellee { maker, invite: shown.branch()?, guest: Some(guest) })
+            is_open.then_some(Expellee { maker, invite: shown.branch()?, guest: Some(shown.peer()) })
         };
-        BTreeSet::from_iter(self.targets.iter().filter_map(|it| it.guest)).into_iter().filter_map(place).collect()
+        let guests = BTreeSet::from_iter(self.targets.iter().filter_map(|it| it.guest));
+        let mut followed = Vec::new();
+        for place in guests.into_iter().flat_map(|guest| lineages.peers_of(guest)).filter_map(place) {
+            if !followed.contains(&place) {
+                followed.push(place);
+            }
+        }
+        followed
     }
 
     pub fn forecast(&self, lineages: &Lineages) -> Forecast {
@@ -141,12 +149,12 @@ impl Walk {
             |peer| own.is_some_and(|own| own.inviter().is_none()) && targets.iter().any(|it| it.guest == Some(peer));
         let mut forecast = Forecast { followed, is_complete, ..Forecast::default() };
         for guest @ &Guest { peer, .. } in losers {
-            let is_last_shown_left =
-                lineages.is_admitted(peer) && lineages.of(peer).is_some_and(|it| !takes_lineage(&targets, it));
+            let is_last_shown_left = lineages.in_use_by(peer).any(|it| !takes_lineage(&targets, it));
             // The founder cannot move.
             let is_founder =
                 own.is_some_and(|own| own.ancestry().any(|it| it.inviter().is_none() && it.peer() == peer));
-            let is_known = self.shown.contains(&peer) || own.is_some_and(|own| own.peer() == peer);
+            let is_known =
+                self.shown.iter().any(|it| self.questioned[it].0 == peer) || own.is_some_and(|own| own.peer() == peer);
             let has_another = is_last_shown_left || with_a_place_left.contains(&peer);
             let name_in = |list: &mut Vec<Guest>| {
                 if list.iter().all(|it| it.peer != peer) {

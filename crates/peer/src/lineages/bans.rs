@@ -26,6 +26,8 @@ const PAGE: usize = 64;
 /// Of one signer: a quarter of a million keys, in under 5 MB.
 const MAX_PAGES: usize = 4096;
 pub(crate) const MAX_MODERATORS: usize = 32;
+/// Pages that go along with others. So many fit in a visitor's memory.
+const MAX_LIFTS: usize = 24;
 /// Pages are compared and stored by buckets. With 100,000 bans, one has a dozen.
 pub(crate) const BUCKETS: u8 = 128;
 /// On the peer's own shelf, far beyond its other records.
@@ -171,10 +173,33 @@ impl Bans {
         self.staff.as_ref().map(|it| (record_key(STAFF), encode(it)))
     }
 
-    /// The few that would show this key's approval, if it has one.
-    pub fn records_of_approval(&self, key: PeerId) -> Vec<(Key, Bytes)> {
-        let Some(page) = self.approval_of(key) else { return Vec::new() };
-        [(record_key(0), encode(&vec![page]))].into_iter().chain(self.record_of_staff()).collect()
+    /// The few that would show this player's approval, if it has one.
+    pub fn records_of_approval(&self, lineage: &Lineage) -> Vec<(Key, Bytes)> {
+        let Some(page) = self.approval_of(lineage.peer()) else { return Vec::new() };
+        let pages = self.with_lifts(vec![page.clone()], lineage);
+        [(record_key(0), encode(&pages))].into_iter().chain(self.record_of_staff()).collect()
+    }
+
+    /// If these pages ban this player or anybody above it, adds the others that rule on those keys. A page is signed whole,
+    /// so it keeps a ban that another signer has lifted.
+    pub fn with_lifts(&self, mut pages: Vec<BanPage>, lineage: &Lineage) -> Vec<BanPage> {
+        let keys = Vec::from_iter(lineage.ancestry().map(|it| prefix(it.peer())));
+        if pages.iter().flat_map(|page| &page.rulings).any(|(key, it)| keys.contains(key) && !it.bans_nobody()) {
+            let others = keys.iter().flat_map(|&key| self.bans_and_lifts(key)).map(|(_, page)| page);
+            for page in others.filter(|page| self.passes_on(page)).take(MAX_LIFTS) {
+                if !pages.contains(page) {
+                    pages.push(page.clone());
+                }
+            }
+        }
+        pages
+    }
+
+    /// For a visitor, whose memory may be older than a lift. If the ban still holds, its door tells it so at once.
+    pub fn forget_if_banned(&mut self, lineage: &Lineage) {
+        if self.ban_of(lineage).is_some() {
+            *self = Self { date: self.date, muted: std::mem::take(&mut self.muted), ..Self::default() };
+        }
     }
 
     pub fn record_of_muted(&self) -> (Key, Bytes) {

@@ -85,6 +85,22 @@ impl Lineages {
         self.others.iter().filter_map(|(&peer, it)| Some((peer, it.lineage.as_ref()?)))
     }
 
+    /// This peer's own and all that it has been shown. A key has several if its pages came by other invites than its peer.
+    pub fn all(&self) -> impl Iterator<Item = &Lineage> {
+        self.by_peer().map(|(_, lineage)| lineage).chain(&self.own)
+    }
+
+    /// The player's key, and the ids of those of its pages that have shown a lineage.
+    pub fn peers_of(&self, player: PeerId) -> impl Iterator<Item = PeerId> {
+        let pages = self.by_peer().filter(move |(peer, it)| peer.is_visitor() && it.peer() == player);
+        [player].into_iter().chain(pages.map(|(peer, _)| peer))
+    }
+
+    /// The lineages that the player's peers last showed, of those that are admitted.
+    pub fn in_use_by(&self, player: PeerId) -> impl Iterator<Item = &Lineage> {
+        self.peers_of(player).filter(|&peer| self.is_admitted(peer)).filter_map(|peer| self.of(peer))
+    }
+
     pub fn is_admitted(&self, peer: PeerId) -> bool {
         self.of(peer).is_some_and(|lineage| !self.is_out(lineage) && !self.is_kept_waiting(lineage))
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use wire::{CellId, Contact, Order, PeerId, Rank, Time, World};
 
 use super::Net;
-use crate::message::{BanTalk, Message, OrderTalk};
+use crate::message::{Message, OrderTalk};
 
 /// News misses about one peer in four hundred, which then has it at the next comparison.
 const FANOUT: usize = 6;
@@ -86,7 +86,7 @@ impl Net {
         } else if let Some(order) = self.orders.latest.as_ref().filter(|_| theirs < self.orders.rank) {
             self.send(from, Message::Order(OrderTalk::Latest(order.clone())));
             if let Some(page) = self.lineages.bans.page_of_tally().cloned() {
-                self.send(from, Message::Bans(BanTalk::Pages { pages: vec![page], is_news: false }));
+                self.send_ban_pages(from, vec![page], false);
             }
         }
     }

@@ -6,6 +6,7 @@
 use wire::{Contact, PeerId, PlayerId};
 
 use super::Net;
+use crate::message::{BanPage, BanTalk, Message};
 
 impl Net {
     /// This peer's own.
@@ -30,5 +31,13 @@ impl Net {
     /// Undoes [`as_logged`](Self::as_logged), for the answer.
     pub fn sender_of(&self, logged: Contact) -> Contact {
         self.links.visitor_at(logged.id, logged.addr).unwrap_or(logged)
+    }
+
+    /// A door turns its visitor away as soon as that seems banned. So a visitor gets no ban ahead of its lift.
+    pub fn send_ban_pages(&mut self, to: &Contact, mut pages: Vec<BanPage>, is_news: bool) {
+        if let Some(lineage) = self.lineage(to.id).filter(|_| to.id.is_visitor()) {
+            pages = self.lineages.bans.with_lifts(pages, lineage);
+        }
+        self.send(to, Message::Bans(BanTalk::Pages { pages, is_news }));
     }
 }

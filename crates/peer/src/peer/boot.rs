@@ -106,6 +106,9 @@ impl Peer {
         // They are on the disk already.
         net.lineages.bans.take_records();
         net.date_bans();
+        if let Some(own) = net.lineages.own.as_ref().filter(|_| me.id.is_visitor()) {
+            net.lineages.bans.forget_if_banned(own);
+        }
         net.links.set_date(date);
         let habit = record(Record::Habit).and_then(|habit| decode::<Habit>(habit).ok()).unwrap_or_default().next_run();
         net.links.set_latest_rules(game.id().version);

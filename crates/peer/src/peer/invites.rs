@@ -563,10 +563,18 @@ impl Peer {
         false
     }
 
-    /// Expels a guest from the invite that it has moved to, if it has. [`Walk`] foretells this.
+    /// Expels a guest from the invites that its peer or its pages have moved to, if they have. [`Walk`] foretells this.
     fn follow(&mut self, guest: PeerId) -> Result<(), String> {
+        let mut outcome = Ok(());
+        for peer in Vec::from_iter(self.env.net.lineages.peers_of(guest)) {
+            outcome = outcome.and(self.follow_to(peer, guest));
+        }
+        outcome
+    }
+
+    fn follow_to(&mut self, peer: PeerId, guest: PeerId) -> Result<(), String> {
         let net = &self.env.net;
-        let Some(shown) = net.lineages.of(guest).filter(|_| net.lineages.is_admitted(guest)) else { return Ok(()) };
+        let Some(shown) = net.lineages.of(peer).filter(|_| net.lineages.is_admitted(peer)) else { return Ok(()) };
         match shown.inviter().and_then(|maker| find(net, maker.peer(), None).remove(&shown.branch()?)) {
             Some(invite) if invite.maker.passes_through(net.me.id) => {
                 self.expel(&invite, Some(guest), false).map_err(|why| {

@@ -21,7 +21,7 @@ impl Peer {
                 let is_news = net.lineages.of(from.id) != Some(&lineage);
                 net.lineages.note_from(from.id, lineage);
                 net.tell_rank(&from);
-                self.requests.on_lineage(net.now, net.player_at(from.id));
+                self.requests.on_lineage(net.now, from.id);
                 self.on_digest(from, digest);
                 self.on_standing_shown(from, is_news);
             }

@@ -4,16 +4,23 @@ use std::time::Duration;
 
 use api::{InviteOptions, Outcome, Reply, Request};
 use driftmoor_sim::{Loopback, Page};
-use protocol::{Admission, Cause, Moderation, Refusal};
+use protocol::{Admission, Cause, Expellee, Forecast, Moderation, Refusal};
 use rules::{Action, Letter};
 use wire::{ActionId, CellId, Invite, Screening};
 
 use crate::doors::{ADA, DOORS, folder, moderate, outcome_of, sails_about, say, secs, time_to_play, visitor, world};
 
+/// The first of Ada's guests that is no door.
+const BO: usize = 3;
+
 fn invite(world: &mut Loopback, screening: Screening) -> Invite {
+    invite_by(world, ADA, screening)
+}
+
+fn invite_by(world: &mut Loopback, maker: usize, screening: Screening) -> Invite {
     let options = InviteOptions { screening: Some(screening), ..Default::default() };
     let wanted = |reply| if let Reply::Invite { invite, .. } = reply { invite.parse().ok() } else { None };
-    world.ask(ADA, |tag| Request::Invite { tag, options: options.clone() }, wanted).unwrap()
+    world.ask(maker, |tag| Request::Invite { tag, options: options.clone() }, wanted).unwrap()
 }
 
 /// A machine that has not started, with the key of `owner` or else one of its own.
@@ -300,4 +307,161 @@ fn a_new_link_pardons_an_expelled_browser_and_its_old_one_does_not() {
     world.kill(&[di]);
     world.visit(again, Page { login: Default::default(), ..browser });
     assert!(time_to_play(&mut world, again) < secs(5));
+}
+
+fn moderate_as(world: &mut Loopback, moderator: usize, change: Moderation) {
+    let listed = |reply| matches!(reply, Reply::Bans { .. }).then_some(());
+    world.ask(moderator, |tag| Request::Moderate { tag, change: Some(change.clone()), nonce: None }, listed).unwrap();
+    world.run_for(secs(8));
+}
+
+/// A door turns a visitor away for good at the first turn in which its peer takes itself for banned.
+#[track_caller]
+fn is_let_in_and_approved(world: &mut Loopback, page: usize) {
+    for _ in 0..3000 {
+        let admission = world.status(page).admission;
+        assert!(!admission.is_turned_away(), "{admission:?}");
+        world.run_for(Duration::from_millis(1));
+    }
+    time_to_play(world, page);
+}
+
+/// Bug 1570. One signed page has both the approval and the ban.
+#[test]
+fn an_approved_visitor_plays_again_once_her_ban_or_her_inviters_is_lifted() {
+    for is_inviter_banned in [false, true] {
+        let mut world = world(1);
+        let link = invite_by(&mut world, BO, Screening::Probation);
+        let di = machine(&mut world, None, link);
+        world.visit(di, Page { door: DOORS[0], ..Page::default() });
+        world.look(di).unwrap();
+        let (players, banned) = (vec![world.id(di)], world.id(if is_inviter_banned { BO } else { di }));
+        moderate_as(&mut world, ADA, Moderation::Approve { players });
+        moderate_as(&mut world, ADA, Moderation::Ban { players: vec![banned], seconds: None });
+        for _ in 0..2 {
+            assert!(matches!(world.status(di).admission, Admission::Banned { .. }));
+            reconnect(&mut world, di, DOORS[0]);
+            world.run_for(secs(1));
+        }
+        world.kill(&[di]);
+        moderate_as(&mut world, ADA, Moderation::Unban { key: banned.to_string() });
+        world.page(di).login = Default::default();
+        world.start(&[di]);
+        is_let_in_and_approved(&mut world, di);
+    }
+}
+
+/// Bug 1570. The moderator's page has the ban for good, and the lift is on the founder's.
+#[test]
+fn a_ban_that_another_has_lifted_never_turns_away_a_guest_of_the_banned() {
+    let (mut world, mo) = (world(2), 4);
+    let (player, bo) = (world.id(mo), world.id(BO));
+    moderate_as(&mut world, ADA, Moderation::Appoint { player });
+    moderate_as(&mut world, mo, Moderation::Ban { players: vec![bo], seconds: None });
+    moderate_as(&mut world, ADA, Moderation::Unban { key: bo.to_string() });
+    let link = invite_by(&mut world, BO, Screening::Probation);
+    let di = machine(&mut world, None, link);
+    world.visit(di, Page { door: DOORS[0], ..Page::default() });
+    world.look(di).unwrap();
+    let (unapproved, players) = (world.page(di).memory.clone(), vec![world.id(di)]);
+    moderate_as(&mut world, mo, Moderation::Approve { players });
+
+    reconnect(&mut world, di, DOORS[1]);
+    assert_eq!(world.status(di).admission, Admission::Admitted);
+    assert!(matches!(outcome_of(&mut world, di, act(1, "at once", false)), Outcome::Saved { .. }));
+    world.page(di).memory = unapproved;
+    reconnect(&mut world, di, DOORS[0]);
+    is_let_in_and_approved(&mut world, di);
+}
+
+/// Cy has come by Bo's invite, and plays in a page by Ada's. With the place that Bo gave, and the page.
+fn a_key_with_two_places(world: &mut Loopback) -> (Expellee, usize) {
+    let first = invite_by(world, BO, Screening::None);
+    let cy = machine(world, None, first);
+    world.start(&[cy]);
+    time_to_play(world, cy);
+    world.run_for(secs(5));
+    let page = page_of(world, cy, DOORS[0]);
+    time_to_play(world, page);
+    world.run_for(secs(20));
+    (place_of(world, BO, cy), page)
+}
+
+fn invitations(world: &mut Loopback, asker: usize) -> Vec<protocol::Invitation> {
+    let listed = |reply| if let Reply::Invitations { invites, .. } = reply { Some(invites) } else { None };
+    let maker = world.id(asker);
+    world.ask(asker, |tag| Request::Invitations { tag, maker }, listed).unwrap()
+}
+
+fn place_of(world: &mut Loopback, inviter: usize, guest: usize) -> Expellee {
+    let key = world.id(guest);
+    let invite = invitations(world, inviter).into_iter().find(|it| it.guests.iter().any(|it| it.peer == key)).unwrap();
+    Expellee { maker: invite.maker, invite: invite.id, guest: Some(key) }
+}
+
+fn forecast(world: &mut Loopback, asker: usize, target: Expellee) -> Forecast {
+    let wanted = |reply| if let Reply::Forecast { forecast, .. } = reply { Some(forecast) } else { None };
+    world.ask(asker, |tag| Request::Forecast { tag, targets: vec![target] }, wanted).unwrap()
+}
+
+fn expel(world: &mut Loopback, asker: usize, Expellee { maker, invite, guest }: Expellee) -> Result<(), String> {
+    let wanted = |reply| match reply {
+        Reply::Invitations { .. } => Some(Ok(())),
+        Reply::Error { tag: Some(902), message } => Some(Err(message)),
+        _ => None,
+    };
+    world.ask(asker, |_| Request::Expel { tag: 902, maker, invite, guest }, wanted).unwrap()
+}
+
+/// Bug 1571.
+#[test]
+fn an_expulsion_fails_and_says_whom_to_ask_if_its_target_plays_in_a_page_by_anothers_invite() {
+    let mut world = world(1);
+    let (place, page) = a_key_with_two_places(&mut world);
+    let Forecast { gone, staying, .. } = forecast(&mut world, BO, place);
+    assert_eq!((gone.len(), staying.len()), (0, 1));
+    let why = expel(&mut world, BO, place).unwrap_err();
+    assert!(why.contains(&format!("maker, player {:.8}", world.id(ADA))), "{why}");
+    time_to_play(&mut world, page);
+}
+
+/// Bug 1571.
+#[test]
+fn an_expulsion_follows_its_target_into_a_page_whose_invite_is_below_the_signer() {
+    let mut world = world(1);
+    let (place, page) = a_key_with_two_places(&mut world);
+    assert_eq!(forecast(&mut world, ADA, place).followed.len(), 1);
+    expel(&mut world, ADA, place).unwrap();
+    world.run_for(secs(5));
+    assert!(matches!(world.status(page).admission, Admission::Expelled { .. }));
+}
+
+#[test]
+#[should_panic(expected = "known issue 1621")]
+fn an_expulsion_fails_though_its_signer_has_never_met_the_page_in_which_its_target_plays() {
+    let mut world = world(1);
+    let (place, page) = a_key_with_two_places(&mut world);
+    world.set_online(page, false);
+    world.kill(&[BO]);
+    world.start(&[BO]);
+    world.run_for(secs(3));
+    let Forecast { uncertain, staying, .. } = forecast(&mut world, BO, place);
+    let is_done = expel(&mut world, BO, place).is_ok() && uncertain.is_empty() && staying.is_empty();
+    world.set_online(page, true);
+    time_to_play(&mut world, page);
+    assert!(!is_done, "known issue 1621");
+}
+
+/// Bug 1620.
+#[test]
+fn a_forecast_asks_a_guest_who_plays_only_in_a_page_which_invite_it_uses() {
+    let mut world = world(1);
+    let link = invite_by(&mut world, BO, Screening::None);
+    let di = machine(&mut world, None, link);
+    world.visit(di, Page { door: DOORS[0], ..Page::default() });
+    time_to_play(&mut world, di);
+    world.run_for(secs(20));
+    let place = place_of(&mut world, BO, di);
+    let Forecast { gone, unconfirmed, .. } = forecast(&mut world, BO, place);
+    assert_eq!((gone.len(), unconfirmed.len()), (1, 0));
 }

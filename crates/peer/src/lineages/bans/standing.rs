@@ -63,7 +63,7 @@ impl Bans {
         all.filter(|(ruling, page)| self.is_valid(page.by, *ruling))
     }
 
-    fn bans_and_lifts(&self, key: KeyPrefix) -> impl Iterator<Item = (Ruling, &BanPage)> {
+    pub(super) fn bans_and_lifts(&self, key: KeyPrefix) -> impl Iterator<Item = (Ruling, &BanPage)> {
         self.valid_on((key, Ban)).chain(self.valid_on((key, Unmarked)))
     }
 

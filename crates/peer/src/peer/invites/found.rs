@@ -41,7 +41,7 @@ pub(super) fn find<'a>(net: &Net, maker: PeerId, listing: Option<&'a Listing>) -
         }
     }
     // This also brings to light any guest that has signed for itself.
-    for guest in net.lineages.known().chain(&net.lineages.own).flat_map(Lineage::ancestry) {
+    for guest in net.lineages.all().flat_map(Lineage::ancestry) {
         if let Some((inviter, key)) = guest.inviter().filter(|it| it.peer() == maker).zip(guest.invite_key()) {
             let unrecorded =
                 || Found { maker: inviter.clone(), key, guests: Vec::new(), recorded: None, is_full: false };
@@ -67,12 +67,11 @@ pub(super) fn describe(
     let guest = |peer| {
         let came_as = recorded.and_then(|it| it.guests.iter().find(|(guest, _)| *guest == peer)).map(|it| plain(&it.1));
         let name = friends.get(peer).name.or(came_as).filter(|name| !name.is_empty());
-        let has_moved = net.lineages.of(peer).map(|it| it.branch() != Some(id) && net.lineages.is_admitted(peer));
+        let has_moved = net.lineages.of(peer).map(|_| net.lineages.in_use_by(peer).any(|it| it.branch() != Some(id)));
         Guest { peer, name, expelled_by: expulsions.expeller_of_guest(&maker, id, peer), has_moved }
     };
     let Terms { uses, expires, label } = recorded.map(|it| it.stub.terms.clone()).unwrap_or_default();
-    let met =
-        || net.lineages.known().chain(&net.lineages.own).flat_map(Lineage::ancestry).find(|it| it.branch() == Some(id));
+    let met = || net.lineages.all().flat_map(Lineage::ancestry).find(|it| it.branch() == Some(id));
     let granted = recorded.and_then(|it| maker.screening_of(&it.stub.grant));
     let screening = granted.or_else(|| met().map(Lineage::screening)).unwrap_or_default();
     let closed = (above.is_some() || expulsions.closes(id)).then_some(Rejection::Expelled);

@@ -112,7 +112,8 @@ impl Peer {
         // A lineage from a long invite holds for one run only.
         let chain = net.lineages.own.as_ref().filter(|_| self.applicant.is_none()).map(|it| it.chain());
         let memory = Memory { chain, whereabouts, muted: net.lineages.bans.record_of_muted() };
-        let mut records = net.lineages.bans.records_of_approval(net.player());
+        let approval = net.lineages.own.as_ref().map(|own| net.lineages.bans.records_of_approval(own));
+        let mut records = approval.unwrap_or_default();
         records.extend(changes.records.clone());
         let tail = Tail { records, carryover, route: route.cloned() };
         let kept = Kept { memory: Data(encode(&(memory, tail))), login, has_used_invite: changes.has_used_invite };
