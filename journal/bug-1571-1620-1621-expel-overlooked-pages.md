@@ -1,4 +1,4 @@
-# 1571, 1620: `expel` overlooked a key's pages
+# 1571, 1620, 1621: `expel` overlooked a key's pages
 
 1571 was found by a tester (a model) of the fix of 1246, which made both. 1620 was found by looking for the same mistake.
 
