@@ -80,6 +80,8 @@ pub struct Group {
     /// It neither stands nor is a witness until its peer has polled: see [`await_poll`](Self::await_poll).
     pub(crate) awaits_poll: bool,
     pub(crate) refutations: Vec<crate::Refutation>,
+    /// See [`note_update`](Self::note_update).
+    pub(crate) updated_in: Option<wire::Epoch>,
     /// Until then it takes the word of a member of a later configuration that a majority is in reach.
     pub(crate) summoned_until: Time,
     pub(crate) rng: Rng,
@@ -130,6 +132,7 @@ impl Group {
             renunciation: None,
             awaits_poll: false,
             refutations: Vec::new(),
+            updated_in: None,
             summoned_until: Time(0),
             rng,
             planted,

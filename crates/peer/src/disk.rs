@@ -70,6 +70,8 @@ pub(crate) enum Record {
     Charge,
     /// The tables that this peer's clients have read, and may be editing.
     SeenTables,
+    /// The epochs that the groups of one or two were in when this folder came from a release without serials.
+    UpdateEpochs,
 }
 
 impl Record {

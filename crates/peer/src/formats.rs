@@ -43,7 +43,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<Vec<crate::peer::Spared>>().with::<Vec<crate::peer::Handover>>();
     let schema = schema.with::<Vec<crate::message::Notice>>().with::<Vec<crate::succession::Announcement>>();
     let schema = schema.with::<Vec<crate::message::BanPage>>().with::<wire::Staff>();
-    let schema = schema.with::<crate::peer::SeenTables>();
+    let schema = schema.with::<crate::peer::SeenTables>().with::<Vec<(CellId, wire::MemberId, wire::Epoch)>>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
 

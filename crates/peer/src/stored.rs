@@ -225,6 +225,12 @@ pub fn is_no_witness(shelf: &[(Key, Bytes)]) -> bool {
     read(shelf).is_some_and(|stored| stored.doubt() > Some(Doubt::Unproven))
 }
 
+/// Whether a folder has replicas, and each is known to be a copy. No word of its owner's lets such a one act.
+pub fn is_known_copy(records: &[(Key, Bytes)]) -> bool {
+    let mut replicas = records.chunk_by(|(a, _), (b, _)| a.shelf == b.shelf).filter_map(read).peekable();
+    replicas.peek().is_some() && replicas.all(|stored| stored.doubt() >= Some(Doubt::Copied))
+}
+
 /// Where a replica would send a player who looks for their avatar, and how far it knows its log to be committed. That
 /// is its own cell if the avatar is there.
 pub fn leads(

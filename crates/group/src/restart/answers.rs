@@ -139,6 +139,7 @@ impl Group {
         let news = if better { self.configs_new_in(&snapshot) } else { Vec::new() };
         // That entry was on this disk before it was sent, and anything may have been saved since.
         let lost_demotion = news.iter().find(|it| it.has_only(self.me) && !self.is_or_may_be_alone());
+        let lost_demotion = lost_demotion.filter(|it| !self.may_have_sent_unwritten(&snapshot, it.index));
         let lacked = is_old.then_some(snapshot.committed).or(lost_demotion.map(|it| it.index));
         // It needed the third voter's answer before. A later state of this disk may have gone back to that voter.
         if news
@@ -180,6 +181,17 @@ impl Group {
         let ours = self.configs();
         theirs.retain(|it| it.index > self.applied() && ours.iter().all(|own| own.index != it.index));
         theirs
+    }
+
+    /// For a replica that has just been read from disk: up to this epoch it ran a release that sent every entry while writing it.
+    pub fn note_update(&mut self, epoch: Epoch) {
+        self.updated_in = Some(epoch);
+    }
+
+    /// No coordinator keeps its epoch across a restart, so the entry's epoch tells which release logged it.
+    fn may_have_sent_unwritten(&self, snapshot: &LogSnapshot, index: Index) -> bool {
+        let mut entries = (snapshot.checkpoint.index.0 + 1..).map(Index).zip(&snapshot.entries);
+        index > snapshot.committed && entries.any(|(at, entry)| at == index && Some(entry.epoch) <= self.updated_in)
     }
 
     fn is_or_may_be_alone(&self) -> bool {

@@ -55,7 +55,7 @@ fn so_it_does_if_that_voter_is_newer_than_the_old_disks() {
 }
 
 #[test]
-fn a_voter_that_is_up_and_never_answers_does_not_keep_the_rebooted_waiting() {
+fn a_voter_that_is_never_heard_does_not_keep_the_rebooted_waiting() {
     let mut crew = Crew::of("ABCDE");
     crew.crash("ABCDE");
     crew.hold(|letter| letter.from == 'E');

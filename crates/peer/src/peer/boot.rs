@@ -144,6 +144,11 @@ impl Peer {
         };
         let former = record(Record::FormerCells).and_then(|former| decode(former).ok()).unwrap_or_default();
         let mut host = Host::load(&mut env, cells, former, doubt)?;
+        // Any folder that began under this release has had its id from its first write.
+        if record(Record::UpdateEpochs).is_some() || record(Record::Stamp).is_some() && record(Record::Folder).is_none()
+        {
+            host.load_update_epochs(&mut env, record(Record::UpdateEpochs));
+        }
         host.load_dormant(record(Record::Dormant));
         host.load_verdict(record(Record::Verdict), record(Record::Charge));
         for clocks in [Record::Clocks, Record::NewClocks] {

@@ -29,6 +29,7 @@ impl Sharing {
                 | Record::Verdict
                 | Record::Charge
                 | Record::Folder
+                | Record::UpdateEpochs
                 | Record::Serials
                 | Record::FormerCells
                 | Record::Whereabouts

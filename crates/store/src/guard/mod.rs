@@ -52,7 +52,7 @@ pub(crate) struct RollbackGuard {
     next: Option<Anchor>,
     /// That of the log's last commit.
     mark: Option<Mark>,
-    /// The mark that was found is another copy's. It stays until this one takes part, since that copy may be put back.
+    /// Another copy may be put back, so until this one takes part it leaves the mark, or the lack of one, as it was.
     spares_mark: bool,
     last_commit: last_commit::Writer,
 }
@@ -95,7 +95,7 @@ impl RollbackGuard {
         if let Some((file, mark)) = outside.mark.as_ref().zip(proven) {
             file.keep(mark)?;
         }
-        let spares_mark = guard.mark.is_some() && (proven.is_none() || guard.copied);
+        let spares_mark = guard.copied || proven.is_none() && (guard.mark.is_some() || stored::is_known_copy(records));
         let next = Some(Anchor::create(folder, recorded)?.sync()?);
         let mark = stored::last_batch(records).map(|(mark, _)| mark);
         let last_commit = Default::default();

@@ -225,3 +225,32 @@ fn a_folder_whose_files_are_all_as_they_were_notices_that_it_is_in_another_machi
     assert!(is_suspect_among(&["another"], false) && is_suspect_among(&["another"], true));
     assert!(!is_suspect_among(&["another"], true));
 }
+
+/// A folder with a key's file, and the mark of a world in it.
+fn mark_in(root: &Path, folder: &Path, world: u8) -> MarkFile {
+    fs::write(folder.join(crate::KEY_FILE), "").unwrap();
+    Marks::Dir(root.join("marks")).open(wire::PeerId([1; 32]), &wire::World::new([world; 32], 1, 1), folder).unwrap()
+}
+
+#[test]
+fn a_copy_that_is_the_first_to_run_after_a_reboot_leaves_no_mark_until_it_takes_part() {
+    let (root, [folder, backup], run) = running();
+    drop(run);
+    copy(&folder, &backup);
+    let file = mark_in(root.path(), &backup, 1);
+    let mut run = Run::start_beside(&backup, Outside { mark: Some(file.clone()), ..Outside::default() });
+    assert!(run.copied);
+    run.witnesses.keep(Mark([1; 16]), None).unwrap();
+    assert_eq!(file.read(), None);
+    run.witnesses.keep(Mark([2; 16]), Some(Counter::default())).unwrap();
+    assert_eq!(file.read(), Some(Mark([2; 16])));
+}
+
+#[test]
+#[should_panic(expected = "known issue 1564: one world's mark counts against another's folder")]
+fn two_worlds_of_one_key_at_one_path_have_a_mark_each() {
+    let (root, [folder, _], _run) = running();
+    mark_in(root.path(), &folder, 1).keep(Mark([1; 16])).unwrap();
+    let found = mark_in(root.path(), &folder, 2).read();
+    assert_eq!(found, None, "known issue 1564: one world's mark counts against another's folder");
+}

@@ -222,3 +222,24 @@ fn no_word_opens_what_a_friend_has_shown_to_be_old() {
         assert_stays_closed(&mut sim, own);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 1562: the newest folder passes for an old one")]
+fn the_newest_folder_opens_its_own_cell_after_a_backup_was_confirmed_in_another() {
+    let (mut sim, shared, own) = two_groups();
+    sim.back_up(ANN);
+    assert!(is_saved(sim.say(ANN, "only in the newest folder")));
+    let swap = |sim: &mut Sim, copied| {
+        sim.crash(ANN, DiskFate::Kept);
+        let guard = sim.swap_disks(ANN, Guard::default());
+        sim.crash_leaving(ANN, DiskFate::Kept, |_| Guard { copied, ..guard });
+        sim.restart(ANN);
+        sim.run_for(secs(30));
+    };
+    swap(&mut sim, true);
+    assert!(is_open(&mut sim, shared) && !is_open(&mut sim, own), "the scene is not set");
+    swap(&mut sim, false);
+    let is_locked = !is_open(&mut sim, own) && sim.status(ANN).restored == Some(Restored::Outdated);
+    assert!(!is_locked, "known issue 1562: the newest folder passes for an old one");
+    assert!(is_open(&mut sim, own));
+}

@@ -112,13 +112,17 @@ fn a_second_machine_gets_into_a_cell_that_the_first_coordinates() {
 
 /// The first machine dies while it votes alone in some cells, and beside Bo in others. The second then plays for a while.
 fn stand_in(peers: &mut Loopback) {
+    stand_in_with(peers, &[SECOND, CY]);
+}
+
+fn stand_in_with(peers: &mut Loopback, starters: &[usize]) {
     let voters = |peers: &Loopback| Vec::from_iter(peers.status(FIRST).hosted.iter().map(|it| it.voters.len()));
     peers.kill(&[CY]);
     while !voters(peers).contains(&1) {
         peers.run_for(Duration::from_millis(5));
     }
     peers.kill(&[FIRST]);
-    peers.start(&[SECOND, CY]);
+    peers.start(starters);
     peers.run_for(secs(40));
     peers.leave(&[SECOND]);
 }
@@ -161,6 +165,50 @@ fn nor_if_the_first_has_rebooted_and_meets_the_other_voter_only_after_another_re
     }
 }
 
+fn vouch_for_the_first(peers: &mut Loopback) {
+    let is_answer = |reply| matches!(reply, api::Reply::Vouched { .. }).then_some(());
+    peers.ask(FIRST, |tag| api::Request::Vouch { tag, accept_loss: false }, is_answer).unwrap();
+    peers.run_for(secs(40));
+}
+
+#[track_caller]
+fn assert_the_first_is_not_locked(peers: &mut Loopback) {
+    vouch_for_the_first(peers);
+    let status = peers.status(FIRST);
+    let is_locked = status.restored.is_some() && status.hosted.iter().any(|it| it.coordinator.is_none());
+    assert!(!is_locked, "known issue 1561: the first machine stays locked, though its owner vouches");
+    assert_every_cell_answers(peers);
+}
+
+#[test]
+#[should_panic(expected = "known issue 1561: the first machine stays locked")]
+fn nor_if_the_first_meets_only_a_friend_who_was_away_during_the_stand_in() {
+    let mut peers = world(1);
+    stand_in_with(&mut peers, &[SECOND]);
+    peers.start(&[CY]);
+    peers.run_for(secs(20));
+    peers.leave(&[BO]);
+    peers.start(&[FIRST]);
+    peers.run_for(secs(20));
+    peers.start(&[BO]);
+    peers.run_for(secs(20));
+    assert_the_first_is_not_locked(&mut peers);
+}
+
+/// The simulator makes its first folders without ids, as releases without serials did.
+#[test]
+#[should_panic(expected = "known issue 1561: the first machine stays locked")]
+fn nor_if_both_folders_are_from_before_there_were_ids() {
+    let mut peers = world(1);
+    let stamp = peer::Key { slot: 0, ..peer::stored::friends_key() };
+    let records = [(stamp, peers.folder(FIRST).records[&stamp].clone())].into();
+    peers.roll_back(SECOND, Folder { records, ..peers.folder(SECOND).clone() });
+    stand_in(&mut peers);
+    peers.start(&[FIRST]);
+    peers.run_for(secs(20));
+    assert_the_first_is_not_locked(&mut peers);
+}
+
 #[test]
 fn after_a_reboot_its_owners_word_opens_it() {
     for seed in 1..=8 {
@@ -169,9 +217,7 @@ fn after_a_reboot_its_owners_word_opens_it() {
         peers.cut_the_power(&[FIRST]);
         peers.start(&[FIRST]);
         peers.run_for(secs(20));
-        let is_answer = |reply| matches!(reply, api::Reply::Vouched { .. }).then_some(());
-        peers.ask(FIRST, |tag| api::Request::Vouch { tag, accept_loss: false }, is_answer).unwrap();
-        peers.run_for(secs(40));
+        vouch_for_the_first(&mut peers);
         assert_every_cell_answers(&mut peers);
         assert_eq!(peers.status(FIRST).restored, None, "with seed {seed}");
     }

@@ -3,9 +3,10 @@
 use group::records::Stored;
 use group::{Doubt, Group};
 use protocol::Trouble;
-use wire::{Bytes, CellId, decode};
+use wire::{Bytes, CellId, Epoch, MemberId, decode, encode};
 
 use crate::cell::Clock;
+use crate::disk::Record;
 use crate::env::Env;
 use crate::host::membership::seats::prepared_key;
 use crate::host::{FormerCells, Host, bond_key};
@@ -48,5 +49,23 @@ impl Host {
         doubt.into_iter().for_each(|doubt| host.doubt_disk(doubt));
         env.chunks.spare_the_rest(env.net.now);
         Ok(host)
+    }
+
+    /// For a folder that an earlier release has run. With no `record`, that was its last run.
+    pub fn load_update_epochs(&mut self, env: &mut Env, record: Option<&Bytes>) {
+        let epochs: Vec<(CellId, MemberId, Epoch)> = match record {
+            Some(record) => decode(record).unwrap_or_default(),
+            None => {
+                let needed = self.replicas.values().filter(|it| it.group.config().depends_on(it.group.me()));
+                let epochs = needed.map(|it| (it.cell, it.group.me(), it.group.epoch())).collect();
+                env.disk.put_casually(Record::UpdateEpochs, encode(&epochs));
+                epochs
+            }
+        };
+        for (cell, member, epoch) in epochs {
+            if let Some(replica) = self.replicas.get_mut(&cell).filter(|it| it.group.me() == member) {
+                replica.group.note_update(epoch);
+            }
+        }
     }
 }
