@@ -21,6 +21,8 @@ const CLIENT: ClientId = ClientId(1);
 /// Of a datagram, and of anything that a disk does.
 const DELAY: Duration = Duration::from_millis(10);
 const PATIENCE: Duration = Duration::from_secs(90);
+/// On a peer's own shelf.
+const FIRST_SLOT_SINCE_SERIALS: u64 = 29;
 
 pub struct Loopback {
     /// At the beginning.
@@ -263,6 +265,16 @@ impl Loopback {
     pub fn roll_back(&mut self, peer: usize, snapshot: Folder) {
         self.machines[peer].folder = snapshot;
         self.cut_the_power(&[peer]);
+    }
+
+    /// Kills these peers, and leaves them only the records that a release without serials wrote.
+    pub fn predate_serials(&mut self, peers: &[usize]) {
+        let own = |slot| Key { slot, ..peer::stored::friends_key() };
+        let later = own(FIRST_SLOT_SINCE_SERIALS)..=own(u64::MAX);
+        self.kill(peers);
+        for &peer in peers {
+            self.machines[peer].folder.records.retain(|key, _| !later.contains(key));
+        }
     }
 
     pub fn run_for(&mut self, span: Duration) {

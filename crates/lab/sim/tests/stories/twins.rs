@@ -112,16 +112,20 @@ fn a_second_machine_gets_into_a_cell_that_the_first_coordinates() {
 
 /// The first machine dies while it votes alone in some cells, and beside Bo in others. The second then plays for a while.
 fn stand_in(peers: &mut Loopback) {
-    stand_in_with(peers, &[SECOND, CY]);
+    the_first_dies(peers);
+    the_second_plays(peers, &[SECOND, CY]);
 }
 
-fn stand_in_with(peers: &mut Loopback, starters: &[usize]) {
+fn the_first_dies(peers: &mut Loopback) {
     let voters = |peers: &Loopback| Vec::from_iter(peers.status(FIRST).hosted.iter().map(|it| it.voters.len()));
     peers.kill(&[CY]);
     while !voters(peers).contains(&1) {
         peers.run_for(Duration::from_millis(5));
     }
     peers.kill(&[FIRST]);
+}
+
+fn the_second_plays(peers: &mut Loopback, starters: &[usize]) {
     peers.start(starters);
     peers.run_for(secs(40));
     peers.leave(&[SECOND]);
@@ -184,7 +188,8 @@ fn assert_the_first_is_not_locked(peers: &mut Loopback) {
 #[should_panic(expected = "known issue 1561: the first machine stays locked")]
 fn nor_if_the_first_meets_only_a_friend_who_was_away_during_the_stand_in() {
     let mut peers = world(1);
-    stand_in_with(&mut peers, &[SECOND]);
+    the_first_dies(&mut peers);
+    the_second_plays(&mut peers, &[SECOND]);
     peers.start(&[CY]);
     peers.run_for(secs(20));
     peers.leave(&[BO]);
@@ -195,7 +200,6 @@ fn nor_if_the_first_meets_only_a_friend_who_was_away_during_the_stand_in() {
     assert_the_first_is_not_locked(&mut peers);
 }
 
-/// The simulator makes its first folders without ids, as releases without serials did.
 #[test]
 #[should_panic(expected = "known issue 1561: the first machine stays locked")]
 fn nor_if_both_folders_are_from_before_there_were_ids() {
@@ -203,7 +207,9 @@ fn nor_if_both_folders_are_from_before_there_were_ids() {
     let stamp = peer::Key { slot: 0, ..peer::stored::friends_key() };
     let records = [(stamp, peers.folder(FIRST).records[&stamp].clone())].into();
     peers.roll_back(SECOND, Folder { records, ..peers.folder(SECOND).clone() });
-    stand_in(&mut peers);
+    the_first_dies(&mut peers);
+    peers.predate_serials(&[FIRST, BO, CY]);
+    the_second_plays(&mut peers, &[BO, SECOND, CY]);
     peers.start(&[FIRST]);
     peers.run_for(secs(20));
     assert_the_first_is_not_locked(&mut peers);

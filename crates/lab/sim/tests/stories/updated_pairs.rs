@@ -10,9 +10,6 @@ use wire::{Admission, CellId, Identity, World};
 
 use crate::telling::secs;
 
-/// Releases without serials wrote no record of a peer's own from this slot on.
-const FIRST_LATER_SLOT: u64 = 29;
-
 struct Pair {
     peers: Loopback,
     coordinator: usize,
@@ -52,12 +49,13 @@ impl Pair {
         stored::logged_group(&self.peers.folder(peer).shelf(CellId(0))).unwrap().voters.len() == 1
     }
 
-    /// Both stop once the leaver has its demotion. Returns the coordinator's disk as it was just before it wrote that.
+    /// The leaver loses power once it has acknowledged its demotion. Returns the coordinator's disk as it was just before it wrote that.
     fn part(&mut self) -> Folder {
         let mut before = self.peers.folder(self.coordinator).clone();
         self.peers.say_goodbye(self.leaver);
         for _ in 0..5000 {
             if self.has_logged_the_demotion(self.leaver) {
+                self.peers.run_for(Duration::from_millis(15));
                 self.peers.cut_the_power(&[self.leaver]);
                 return before;
             }
@@ -67,15 +65,6 @@ impl Pair {
             self.peers.run_for(Duration::from_millis(1));
         }
         panic!("the scene is not set");
-    }
-
-    /// Stops both, and makes their folders those of a release without serials.
-    fn predate_serials(&mut self) {
-        for peer in 0..2 {
-            let mut folder = self.peers.folder(peer).clone();
-            folder.records.retain(|key, _| key.shelf != stored::friends_key().shelf || key.slot < FIRST_LATER_SLOT);
-            self.peers.roll_back(peer, folder);
-        }
     }
 
     fn doubt_once_both_run(&mut self) -> Option<Restored> {
@@ -91,7 +80,7 @@ fn a_power_cut_in_the_last_run_before_the_update_casts_no_doubt_however_often_it
         let mut pair = Pair::new();
         let disk = pair.part();
         pair.peers.roll_back(pair.coordinator, disk);
-        pair.predate_serials();
+        pair.peers.predate_serials(&[0, 1]);
         for _ in 0..lone_starts {
             pair.peers.start(&[pair.coordinator]);
             pair.peers.run_for(secs(15));
@@ -107,7 +96,7 @@ fn a_disk_that_has_lost_a_demotion_of_this_release_is_contested_though_it_was_on
     for was_updated in [false, true] {
         let mut pair = Pair::new();
         if was_updated {
-            pair.predate_serials();
+            pair.peers.predate_serials(&[0, 1]);
             pair.peers.start(&[0, 1]);
             pair.settle();
         }
@@ -126,7 +115,7 @@ fn so_is_one_that_has_lost_a_demotion_of_an_earlier_release() {
     let disk = pair.part();
     pair.peers.save(pair.coordinator, hello()).unwrap();
     pair.peers.roll_back(pair.coordinator, disk);
-    pair.predate_serials();
+    pair.peers.predate_serials(&[0, 1]);
     assert!(
         pair.doubt_once_both_run().is_some(),
         "known issue 1610: a disk from before the update has gone on without its saves"
