@@ -234,7 +234,9 @@ fn mark_in(root: &Path, folder: &Path, world: u8) -> MarkFile {
 
 #[test]
 fn a_copy_that_is_the_first_to_run_after_a_reboot_leaves_no_mark_until_it_takes_part() {
-    let (root, [folder, backup], run) = running();
+    let (root, [folder, backup], mut run) = running();
+    let stamp = Edit::Put(Key { slot: 0, ..stored::anchor_key() }, encode(&([0u8; 8], Counter::default())));
+    run.log.commit(&[stamp]).unwrap();
     drop(run);
     copy(&folder, &backup);
     let file = mark_in(root.path(), &backup, 1);
