@@ -129,12 +129,17 @@ fn thiefs_order(sim: &Sim, change: impl FnOnce(&mut OrderTerms)) -> Order {
     Order::sign(&thief, world, None, terms).unwrap()
 }
 
-fn after_a_thiefs_made_up_rules() -> Sim {
+fn under_a_thiefs_made_up_rules() -> (Sim, KeyText) {
     let mut sim = studio();
     let key = name_recovery_key(&mut sim);
     let order = thiefs_order(&sim, |terms| terms.charter.rules = RulesId { version: 999, fingerprint: [9; 6] });
     sim.ask(FOUNDER, |tag| Request::Publish { tag, order: Data(encode(&order)) });
     sim.within(30, "it has spread", |sim| [BO, HEIR].iter().all(|it| sim.status(*it).in_force.rules == 999));
+    (sim, key)
+}
+
+fn after_a_thiefs_made_up_rules() -> Sim {
+    let (mut sim, key) = under_a_thiefs_made_up_rules();
     take_over(&mut sim, &key, true);
     settles(&mut sim, BO);
     sim
@@ -160,6 +165,19 @@ fn rules_that_a_thief_has_made_up_end_with_its_office() {
 }
 
 #[test]
+fn so_they_do_if_the_root_answers_only_after_the_heir_has_restarted() {
+    let (mut sim, key) = under_a_thiefs_made_up_rules();
+    let cut = sim.partition(&[HEIR], Direction::Both);
+    assert!(take_over(&mut sim, &key, true).is_takeover_pending);
+    sim.run_for(secs(5));
+    sim.crash(HEIR, DiskFate::Kept);
+    sim.restart(HEIR);
+    sim.mend(cut);
+    settles(&mut sim, BO);
+    assert_eq!(sim.status(BO).in_force.rules, rules::base().version);
+}
+
+#[test]
 fn what_a_replaced_key_signs_while_the_takeover_is_pending_counts_nowhere_else() {
     let mut sim = studio();
     let key = name_recovery_key(&mut sim);
@@ -180,4 +198,22 @@ fn what_a_replaced_key_signs_while_the_takeover_is_pending_counts_nowhere_else()
     sim.within(60, "it has heard", |sim| list(sim, FOUNDER).is_takeover_pending);
     sim.run_for(secs(30));
     assert_eq!([FOUNDER, DEPUTY].map(|peer| list(&mut sim, peer).moderators.len()), [1, 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue 1587: the confirmed ban is lost")]
+fn a_confirmed_ban_outlasts_two_pending_takeovers() {
+    let mut sim = Sim::story("peers.online = 8");
+    let key = name_recovery_key(&mut sim);
+    sim.run_for(secs(15));
+    let cut = sim.partition(&[HEIR, LAGGARD], Direction::Both);
+    sim.run_for(secs(15));
+    ban(&mut sim, FOUNDER, TROLL, None).unwrap();
+    moderate(&mut sim, LAGGARD, Moderation::TakeOver { key: key.clone(), stolen: false }).unwrap();
+    sim.run_for(secs(5));
+    assert!(take_over(&mut sim, &key, false).is_takeover_pending);
+    sim.mend(cut);
+    settles(&mut sim, BO);
+    sim.run_for(secs(120));
+    assert!(list(&mut sim, BO).count == 1, "known issue 1587: the confirmed ban is lost");
 }
