@@ -52,7 +52,7 @@ pub(crate) struct RollbackGuard {
     next: Option<Anchor>,
     /// That of the log's last commit.
     mark: Option<Mark>,
-    /// The mark that was found is another copy's. It stays until this one takes part, since that copy may be put back.
+    /// Another copy may be put back, so until this one takes part it leaves the mark, or the lack of one, as it was.
     spares_mark: bool,
     last_commit: last_commit::Writer,
 }
@@ -98,7 +98,8 @@ impl RollbackGuard {
         let next = Some(Anchor::create(folder, recorded)?.sync()?);
         let mark = stored::last_batch(records).map(|(mark, _)| mark);
         // A log that has had no commit is no copy of anything.
-        let spares_mark = guard.mark.is_some() && mark.is_some() && (proven.is_none() || guard.copied);
+        let spares_mark = mark.is_some()
+            && (guard.copied || proven.is_none() && (guard.mark.is_some() || stored::is_known_copy(records)));
         let last_commit = Default::default();
         let folder = folder.to_owned();
         Ok((Self { folder, outside, named: None, spare: None, next, mark, spares_mark, last_commit }, guard))
