@@ -869,3 +869,20 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 1510: [A player stays stopped after a thief's made-up rules are called off](bug-1510-too-old-is-for-good.md)
 - [Bug U11: `status` reported a wait for a cell that saves](bug-u11-wait-for-a-cell-that-saves.md)
 - U13: [Marbles' peers lost each other, in a test](bug-u13-marbles-peers-lose-each-other.md)
+- 1347: [A laptop that stood in froze the first machine's islands](bug-1347-a-stand-in-froze-the-world.md)
+- 1540: [One bit in a label hid a successor's backups](bug-1540-damaged-label.md)
+- 1541 and 1545: [A second successor lost dormant cells, or their time](bug-1541-1545-dormant-cells-in-a-second-successor.md)
+- 1542: [Nobody was told that dormant cells wait](bug-1542-sleeping-parents.md)
+- 1543: [A founding on one backup ignored the chunks of a second](bug-1543-chunks-of-a-second-backup.md)
+- 1544: [A backup that failed hid the damaged one before it](bug-1544-unfinished-backup-hides-damage.md)
+- 1546: [A renamed backup lost its pin](bug-1546-renamed-backup.md)
+- 1560: [After the update, a current disk of a pair was contested](bug-1560-update-after-a-power-cut.md)
+- 1561 to 1564: [Sound folders that were locked for good](bug-1561-1562-1563-1564-sound-folders-locked.md)
+- 1570: [A lifted ban locked an approved visitor out](bug-1570-a-lifted-ban-locked-a-visitor-out.md)
+- [1571, 1620, 1621: `expel` overlooked a key's pages](bug-1571-1620-1621-expel-overlooked-pages.md)
+- 1572: [A far visitor fell ever further behind, unmarked](bug-1572-a-far-visitor-fell-behind.md)
+- 1580, 1581, 1583, 1586: [What "stolen" meant depended on a peer's past](bug-1580-1581-1583-1586-stolen-keys.md)
+- 1582: [A file that was edited again undid a deputy's patch that took its first edit back](bug-1582-patch-undoes-a-revert.md)
+- 1584: [`erase name` failed for a newcomer who waits for approval](bug-1584-erase-a-waiting-name.md)
+- 1585, 1588: [`--stolen` was lost while a takeover was pending](bug-1585-1588-stolen-while-pending.md)
+- 1630, 1631: [Two mends of old disks made sound cells wait](bug-1630-1631-waits-that-the-swarm-found.md)

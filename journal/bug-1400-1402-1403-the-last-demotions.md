@@ -15,7 +15,8 @@ The tester's script has no scene since: it needs a `saved` while Ann's write is 
 
 **1403.** Ann demoted Cy. Bo heard that it was committed, and lost power. She undid it with Cy, and saved. Her disk went back to the three, fetched the pair from Bo, and went on with him after a poll, as one of a new pair may.
 
-*Fix.* A rebooted member that only fetches such a pair is contested in that cell, unless the third has answered. So it waits for the third, as it did before the fetch, or for its owner's word.
+*Fix.* A rebooted member does not take a log with such a pair until the third has answered. So it waits for the third, as it did before the fetch, or for its owner's word.
+The first fix took the log and [contested the disk](bug-1630-1631-waits-that-the-swarm-found.md), which froze sound cells.
 
 None has a model of its own. All three only take steps away from the models that exist: a message is later, a proposal is not made, a replica waits.
 

@@ -13,6 +13,10 @@
 | K68 | A world has more expulsions than a peer keeps. An `expel` that would undo one of its signer's own is refused, but it may push out one of the branch that has signed the most. [The room is a choice](bug-k68-expulsions-pushed-out.md#why-the-room-is-not-that-of-bans). |
 | U3, U5 | A successor of stale copies [keeps little of the later play](successor-is-one-cut.md), and following one [leaves rulings behind](rulings-of-one-world.md). |
 | 1590 | Only the founder has the backup that dormant cells rest on, so a friend's backup of a frozen successor lacks them. Found by reading, [beside 1545](bug-1541-1545-dormant-cells-in-a-second-successor.md). |
+| 1610 | A disk that has lost an earlier release's demotion [looks like a current one after a power cut](bug-1560-update-after-a-power-cut.md). To contest both would lose nothing, and make the current one wait for `vouch`. |
+| 1561, 1562, 1564 | Evidence against one folder is [held against a sound one](bug-1561-1562-1563-1564-sound-folders-locked.md). |
+| 1587, 1589 | A pending takeover can void a confirmed ban, and an absent player's erased name stays in its lineage. Neither has had a mend tried to its end. |
+| 1621 | A key's installed peer [answers for a page that the signer has never met](bug-1571-1620-1621-expel-overlooked-pages.md). |
 | U10 | `refound --from` marks a healthy world as succeeded while nobody is online in it. |
 | 1326 | The page's button [erases a name only in the avatar's cell](bug-1326-erased-name-stays.md). |
 | 1387 | Read letters [are unread after a key has moved](bug-1384-1385-1386-1387-1391-phones-and-small-untruths.md). |

@@ -46,7 +46,9 @@ impl Group {
 
     pub(crate) fn seek_confirmation(&mut self, now: Time, peers: &impl Liveness) {
         let (configs, me) = (self.configs(), self.me);
-        let vacant = Vec::from_iter(self.config().voters().map(|it| it.id).filter(|&id| self.has_vacated(id)));
+        // One has no log, and the other's would not be taken.
+        let is_of_no_use = |&id: &MemberId| self.has_vacated(id) || self.credit.bars(now, id);
+        let useless = Vec::from_iter(self.config().voters().map(|it| it.id).filter(is_of_no_use));
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if now < confirmation.wake || !peers.may_begin() {
             return;
@@ -72,7 +74,7 @@ impl Group {
         });
         confirmation.last_call.known = configs.iter().flat_map(|config| config.voters().map(|it| it.id)).collect();
         let hearing =
-            |it: &Member| if vacant.contains(&it.id) { Hearing::Unheard } else { peers.hearing(it.contact.id) };
+            |it: &Member| if useless.contains(&it.id) { Hearing::Unheard } else { peers.hearing(it.contact.id) };
         confirmation.last_call.asked = unanswered.iter().map(|voter| (voter.id, hearing(voter))).collect();
         (confirmation.has_asked, confirmation.last_call.asked_at) = (true, now);
         for voter in unanswered {
@@ -141,12 +143,12 @@ impl Group {
         let lost_demotion = news.iter().find(|it| it.has_only(self.me) && !self.is_or_may_be_alone());
         let lost_demotion = lost_demotion.filter(|it| !self.may_have_sent_unwritten(&snapshot, it.index));
         let lacked = is_old.then_some(snapshot.committed).or(lost_demotion.map(|it| it.index));
-        // It needed the third voter's answer before. A later state of this disk may have gone back to that voter.
-        if news
-            .iter()
-            .any(|it| it.depends_on(self.me) && it.demoted().is_some_and(|third| self.lacks_answer_of(third.id)))
-        {
-            self.doubt_disk(Doubt::Contested);
+        // A later state of this disk may have gone back to the third voter. So it keeps the log by which it needs that one's
+        // answer, and fetches again once its patience has run out.
+        let awaits_third =
+            |it: &Configuration| it.depends_on(self.me) && it.demoted().is_some_and(|it| self.lacks_answer_of(it.id));
+        if lacked.is_none() && news.iter().any(awaits_third) {
+            return;
         }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.fetching = None;

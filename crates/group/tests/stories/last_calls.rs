@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftmoor_group::{Change, Hearing, Notable, Role};
 
-use crate::crew::{Crew, seat};
+use crate::crew::{Crew, contact, seat};
 
 #[test]
 fn a_minority_of_old_disks_waits_for_a_voter_who_knows_better_and_is_only_slower_than_the_rest() {
@@ -108,4 +108,19 @@ fn but_not_for_good_nor_once_it_says_that_it_has_no_replica() {
         crew.run_for(Duration::from_secs(seconds));
         assert!("ABCD".chars().all(|name| crew.role(name) != Role::Unconfirmed));
     }
+}
+
+#[test]
+fn nor_once_its_entries_have_been_refused() {
+    let mut crew = Crew::of("ABCDE");
+    crew.crash("ABCDE");
+    crew.hold(|letter| letter.from == 'E');
+    crew.reboot("ABCDE");
+    all_hear(&mut crew, Hearing::Answering);
+    crew.run_for(Duration::from_secs(10));
+    assert!("ABCD".chars().all(|name| crew.role(name) == Role::Unconfirmed));
+    let now = crew.now;
+    "ABCD".chars().for_each(|name| crew.with_group(name, |group| group.withhold_votes(now, contact('E').id)));
+    crew.run_for(Duration::from_secs(3));
+    assert!("ABCD".chars().all(|name| crew.role(name) != Role::Unconfirmed));
 }

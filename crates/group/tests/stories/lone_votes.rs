@@ -85,6 +85,21 @@ fn an_old_disk_of_three_does_not_do_without_the_third_by_a_demotion_that_it_fetc
 }
 
 #[test]
+fn a_sound_disk_that_is_shown_such_a_demotion_can_still_confirm_the_others() {
+    let mut crew = Crew::of("ABC");
+    crew.hold(|letter| letter.from == 'A');
+    crew.log('A', Change::Demote(seat('C')));
+    crew.crash("BC");
+    crew.release();
+    crew.reboot("B");
+    crew.run_for(Duration::from_secs(20));
+    assert_eq!(crew.group('B').doubt(), Some(Doubt::Unproven));
+    crew.restart("C");
+    crew.run_for(Duration::from_secs(15));
+    crew.assert_agreed("ABC");
+}
+
+#[test]
 fn whoever_tells_a_lone_voter_of_a_later_incarnation_that_was_confirmed_has_objected() {
     let mut crew = Crew::of("A");
     let admit = crew.invite('B', seat('B'));
