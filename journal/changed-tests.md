@@ -1438,3 +1438,9 @@ Each was read by a model that had not made the change, from the diff. None was r
 | `a_key_plays_in_a_page_while_its_peer_votes…` | It was new, and missed its 3 s in one case of three. | **Looser there, and not mended:** that limit is the expected failure 1500. |
 | The browser test of 1425 | It was new, wanted names, and failed. | **Weaker:** it is an expected failure that finds a key in their place. |
 | `custodians::founders_are_woken_however_late_they_come_back` | A filter sets the scene that it describes. | As strict. |
+| `forged_thaws::a_true_thaw_does_not_start_…` | A second reader audits, since the first may not be shown less than it has seen. | As strict. |
+| `repairs::a_cell_whose_play_fills_the_lines_replaces_three_…` | The expected failure accepts either of 462's symptoms. | **Pinned more loosely.** It turns red only once both are mended, but a repair that never ends would pass for the known issue. |
+| `doors::a_visitor_at_its_next_door_plays_first_…` | "At most 8 of 17 met" became "at most three beside its cell's voters". | **Looser in the total,** which may now be 12. The old bound was below a group of nine, any of whom may send receipts. As the reader asked, it demands nine voters. Which mend raised the count was not traced. |
+| `visit.test.ts`, "a phone types a name and plays…" | It waits for three voters again before it pauses a second door. It failed whenever the page had picked the other door first: that one had lost its votes, so the second pause took one of two. Forced into that order, the old form fails and the new one passes. | The old one was wrong, and the new one is as strict. |
+| `frozen-mailbox.test.ts` | The five who are stopped leave the writer's island running. The old form failed in 3 of 5 runs once 1200 was mended. | As strict for what it tests. **The old one was wrong only because that promise was weakened.** |
+| `inheritance::a_takeover_that_no_cell_has_taken_up_…` | Its scene moved into a helper. | As strict. |

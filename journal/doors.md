@@ -125,7 +125,7 @@ With TLS the door carried 341, 361 and 349 visitors a core. Its profile is flat:
 The 6.2 s were mostly the machine's: with cores to spare, the same program takes 3 s. Two faults showed where the processor is short.
 
 **Each arrival shook hands with every peer of a small world before it played.** A large world's join was put off already. Now a visitor who brings a route puts it off among 9 to 19 peers too, and joins 3 to 15 s later, by lot.
-It meets about half of 17 peers on the way in. Among fewer than nine it must know that the world is tiny, so nothing is put off there.
+On the way in it meets the voters of its cell, and at most three others. Among fewer than nine it must know that the world is tiny, so nothing is put off there.
 
 | the last visitor is back after | before | after |
 | --- | --- | --- |

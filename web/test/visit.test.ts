@@ -74,8 +74,9 @@ async function screenshot(page: Page, name: string): Promise<void> {
 async function untilAnyOneCanBeSpared(): Promise<void> {
   const hosted = (peer: string): { voters: unknown[]; voters_down: unknown[] }[] =>
     JSON.parse(run(peer, "status", "--json")).hosted;
-  const cells = () => ["Ada", "Secure", "Plain"].flatMap(hosted);
-  await vi.waitUntil(() => cells().every((it) => it.voters.length === 3 && it.voters_down.length === 0), PATIENCE);
+  const hasThree = (cells: ReturnType<typeof hosted>) =>
+    cells.length > 0 && cells.every((it) => it.voters.length === 3 && it.voters_down.length === 0);
+  await vi.waitUntil(() => ["Ada", "Secure", "Plain"].map(hosted).every(hasThree), PATIENCE);
 }
 
 beforeAll(async () => {

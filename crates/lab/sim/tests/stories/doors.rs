@@ -330,7 +330,7 @@ fn an_action_that_is_repeated_at_another_door_is_applied_once_and_the_old_door_i
 /// Bug 925: those handshakes are most of what a door has to do when all visitors of another come at once.
 #[test]
 fn a_visitor_at_its_next_door_plays_first_and_meets_the_rest_of_a_small_world_later() {
-    let (mut world, peers) = (world(14), 17_u32);
+    let (mut world, peers) = (world(14), 17);
     let old = visitor(&mut world, DOORS[0]);
     time_to_play(&mut world, old);
     world.run_for(secs(5));
@@ -341,7 +341,7 @@ fn a_visitor_at_its_next_door_plays_first_and_meets_the_rest_of_a_small_world_la
     // Any voter of its cell may send it receipts. Of the rest, it has asked only those of a lookup's first round.
     let (met, voters) = (world.heard_by(new), world.look(new).unwrap().voters);
     let strangers = met.iter().filter(|it| !voters.contains(it)).count();
-    assert!(strangers <= 3 && voters.len() + 3 < peers as usize, "it has met {strangers} who do not vote in its cell");
+    assert!(strangers <= 3 && voters.len() == 9, "it has met {strangers} who do not vote in its cell");
     assert!(world.status(new).contacts as usize <= met.len());
     sails_about(&mut world, new);
     world.run_for(secs(16));
