@@ -63,3 +63,8 @@ The first world lives in the default data folder, and later ones beside it. A fo
 | **Zig as the linker, against glibc 2.28** | Chosen. One tool for both processors, and it links for macOS too. |
 
 Each archive is about 6 MB. `dist` is not in the tests, since three optimised builds took eight minutes on six cores of a busy machine.
+
+`a_backup_from_either_system_founds_a_world_on_the_other` once gave up on a Windows peer that had printed and written nothing. The same programs and backup then
+started 144 times of 144. The likely cause is Wine's: Debian's has no preloader, so Linux's random heap may lie on the address of Windows' shared user data, and Wine
+then exits with a message that `WINEDEBUG=-all` hid. Its loader did so in 3 of 15,000 starts, and in none of 15,000 under `setarch -R`. That it happened in that run is
+not proven. `xtask` now starts Wine so, and lets that message through. No test was changed.

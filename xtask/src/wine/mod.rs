@@ -1,5 +1,6 @@
 //! Testing the Windows build on Linux, under Wine.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -35,12 +36,14 @@ pub fn test() -> Result<()> {
 /// A Windows machine of our own, with no screen. It is switched off when this is dropped.
 pub struct Wine {
     prefix: PathBuf,
+    /// Finds our own `wine` first.
+    path: OsString,
 }
 
 impl Wine {
     pub fn prepare() -> Result<Self> {
         need("Wine", "wine wine64", || on_path("wine").is_some())?;
-        let wine = Self { prefix: target_dir().join("wine") };
+        let wine = Self { prefix: target_dir().join("wine"), path: path_with_a_steady_wine()? };
         let system = wine.prefix.join("drive_c/windows/system32");
         if !system.join("close-console.exe").exists() {
             run(wine.command("wineboot").arg("--init"))?;
@@ -68,9 +71,10 @@ impl Wine {
         command
     }
 
-    /// Without Mono and Gecko, which Wine would offer to download.
+    /// Without Mono and Gecko, which Wine would offer to download. It is silent, unless it cannot lay out its memory.
     fn lend<'a>(&self, command: &'a mut Command) -> &'a mut Command {
-        command.env("WINEPREFIX", &self.prefix).env("WINEDEBUG", "-all").env("WINEDLLOVERRIDES", "mscoree,mshtml=")
+        command.env("PATH", &self.path).env("WINEPREFIX", &self.prefix);
+        command.env("WINEDEBUG", "-all,err+virtual").env("WINEDLLOVERRIDES", "mscoree,mshtml=")
     }
 }
 
@@ -78,6 +82,22 @@ impl Drop for Wine {
     fn drop(&mut self) {
         let _ = self.lend(&mut Command::new("wineserver")).arg("--kill").status();
     }
+}
+
+/// Debian's Wine has no preloader to reserve Windows' fixed addresses. Once in some thousand starts, Linux puts the heap on
+/// one of them, and Wine ends before the program has begun. So it runs without random addresses, where that is allowed.
+fn path_with_a_steady_wine() -> Result<OsString> {
+    let usual = std::env::var_os("PATH").unwrap_or_default();
+    if !Command::new("setarch").args(["-R", "true"]).status().is_ok_and(|it| it.success()) {
+        eprintln!("`setarch -R` does not work here, so Wine may now and then fail to start a program");
+        return Ok(usual);
+    }
+    let folder = target_dir().join("wine-launcher");
+    std::fs::create_dir_all(&folder)?;
+    // It takes its own folder off the path, to find the real one.
+    std::fs::write(folder.join("wine"), "#!/bin/sh\nPATH=${PATH#*wine-launcher:}\nexec setarch -R wine \"$@\"\n")?;
+    run(Command::new("chmod").arg("+x").arg(folder.join("wine")))?;
+    Ok(std::env::join_paths([folder].into_iter().chain(std::env::split_paths(&usual)))?)
 }
 
 fn compile(source: &str, output: &Path, flags: &[&str]) -> Result<()> {
