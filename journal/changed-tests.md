@@ -1444,3 +1444,4 @@ Each was read by a model that had not made the change, from the diff. None was r
 | `visit.test.ts`, "a phone types a name and plays…" | It waits for three voters again before it pauses a second door. It failed whenever the page had picked the other door first: that one had lost its votes, so the second pause took one of two. Forced into that order, the old form fails and the new one passes. | The old one was wrong, and the new one is as strict. |
 | `frozen-mailbox.test.ts` | The five who are stopped leave the writer's island running. The old form failed in 3 of 5 runs once 1200 was mended. | As strict for what it tests. **The old one was wrong only because that promise was weakened.** |
 | `inheritance::a_takeover_that_no_cell_has_taken_up_…` | Its scene moved into a helper. | As strict. |
+| `seeds::a_pair_recovers_though_one_vanished_as_the_others_quit` (1073) | Since 1630's mend the cell is still frozen, but the swarm excuses it. The expected failure now demands that nothing is excused either. | No second reader yet. |

@@ -17,6 +17,7 @@
 | 1561, 1562, 1564 | Evidence against one folder is [held against a sound one](bug-1561-1562-1563-1564-sound-folders-locked.md). |
 | 1587, 1589 | A pending takeover can void a confirmed ban, and an absent player's erased name stays in its lineage. Neither has had a mend tried to its end. |
 | 1621 | A key's installed peer [answers for a page that the signer has never met](bug-1571-1620-1621-expel-overlooked-pages.md). |
+| 1600 to 1604 | [Four gaps in the mends of backups, and slow sails](bug-1600-1604-after-the-mends-of-backups.md). No mend has been tried. |
 | U10 | `refound --from` marks a healthy world as succeeded while nobody is online in it. |
 | 1326 | The page's button [erases a name only in the avatar's cell](bug-1326-erased-name-stays.md). |
 | 1387 | Read letters [are unread after a key has moved](bug-1384-1385-1386-1387-1391-phones-and-small-untruths.md). |
@@ -39,7 +40,7 @@
 | 1224, 1284, 1393 | [Three bugs at the limits](bug-1224-1284-1393-limits-left-open.md), with what was tried for 575, 1379 and 1399. |
 | 1510 | Players whom made-up rules have stopped [must restart](bug-1510-too-old-is-for-good.md) once those are called off. |
 | 1500 | A known key [is slow to play by a stale link](bug-1500-first-look-by-a-stale-link.md). |
-| 1073 | Two of four friends quit as a third vanishes, and the pair that is left [never resumes](final-check.md#the-swarm). It is not traced. |
+| 1073 | Two of four friends quit as a third vanishes, and the pair that is left [never resumes](final-check.md#the-swarm). The one who vanished has rebooted, and [waits for the third](bug-1400-1402-1403-the-last-demotions.md) before it takes the pair's log. |
 | 1074 | In [four of the swarm's worlds](final-check.md#the-swarm) a cell stays short of voters, or a majority of it cannot commit. None is traced, and none has a test. |
 | K46 | A cell waits for a needed voter that is far behind and [at its `--max-disk`](bug-434-max-disk-stops-chat.md). Such a voter may also fill up with new islands if it does not coordinate. |
 | K29, K30 | A cell whose majority is gone for good stays frozen. With 160 to 250 online, [some cells thaw and others do not](bug-k30-thaws-near-the-threshold.md). |

@@ -63,12 +63,13 @@ fn worlds_that_are_moderated_among_their_faults_keep_their_promises_and_agree_on
     assert!(findings.failures.is_empty(), "{:?}", findings.failures);
 }
 
-/// Known issue 1073.
+/// Known issue 1073. The one who vanished waits for a third who has quit, until the other's disk is wiped.
 #[test]
-#[should_panic(expected = "cell 0 has only 1 voters that run with its data")]
+#[should_panic(expected = "CellId(0): MajorityLost")]
 fn a_pair_recovers_though_one_vanished_as_the_others_quit() {
     let findings = swarm([11_093_000_004].into_iter(), Planted::default(), |_| ControlFlow::Continue(()));
     assert!(findings.failures.is_empty(), "{:?}", findings.failures);
+    assert!(findings.waivers.is_empty(), "{:?}", findings.waivers);
 }
 
 /// So many large worlds and so many small ones, from the start of the range that begins at `first`.
