@@ -17,3 +17,9 @@
 **Left.** While such a log is refused, the six doubted it some 2,000 times each in 140 s. That was not traced.
 
 **Tests.** Those seeds, `lone_votes::a_sound_disk_that_is_shown_such_a_demotion_…` and `last_calls::nor_once_its_entries_have_been_refused`.
+
+**Leads from a second reading,** by a model. None has been shown on the program.
+
+- The third voter's answer is enough, and its log is not awaited. If it vanishes within a round trip of answering, the pair is taken all the same.
+- A member asks only those in its own configurations. An old disk from before the third joined hears from that one only if it calls.
+- An honest voter can be barred too, and is then not waited for. That matters only with several old disks.

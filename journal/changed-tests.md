@@ -1445,3 +1445,6 @@ Each was read by a model that had not made the change, from the diff. None was r
 | `frozen-mailbox.test.ts` | The five who are stopped leave the writer's island running. The old form failed in 3 of 5 runs once 1200 was mended. | As strict for what it tests. **The old one was wrong only because that promise was weakened.** |
 | `inheritance::a_takeover_that_no_cell_has_taken_up_…` | Its scene moved into a helper. | As strict. |
 | `seeds::a_pair_recovers_though_one_vanished_as_the_others_quit` (1073) | Since 1630's mend the cell is still frozen, but the swarm excuses it. The expected failure now demands that nothing is excused either. | No second reader yet. |
+| `post::…posts_nothing_until_that_cell_is_back` | It also counts the letters in the friend's mailbox. | Stricter. |
+| The three tests of `door/line.rs`, helpers in `takeovers::`, `dismissals::`, `twins::` and `visitors::`, and `World::add` | Calls and splits. | As strict. |
+| `visitors::a_ban_that_another_has_lifted_…` | It was new, and was changed twice before its commit: the first form passed without the fix, and the second failed with it. | The last form asserts what 1570 claims. Why the second failed is only inferred. |

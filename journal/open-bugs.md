@@ -17,7 +17,7 @@
 | 1561, 1562, 1564 | Evidence against one folder is [held against a sound one](bug-1561-1562-1563-1564-sound-folders-locked.md). |
 | 1587, 1589 | A pending takeover can void a confirmed ban, and an absent player's erased name stays in its lineage. Neither has had a mend tried to its end. |
 | 1621 | A key's installed peer [answers for a page that the signer has never met](bug-1571-1620-1621-expel-overlooked-pages.md). |
-| 1600 to 1604 | [Four gaps in the mends of backups, and slow sails](bug-1600-1604-after-the-mends-of-backups.md). No mend has been tried. |
+| 1602, 1603 | [A chunk that is not sought in a second backup, and slow sails](bug-1600-1604-after-the-mends-of-backups.md). No mend has been tried. |
 | U10 | `refound --from` marks a healthy world as succeeded while nobody is online in it. |
 | 1326 | The page's button [erases a name only in the avatar's cell](bug-1326-erased-name-stays.md). |
 | 1387 | Read letters [are unread after a key has moved](bug-1384-1385-1386-1387-1391-phones-and-small-untruths.md). |

@@ -238,7 +238,7 @@ test("neither a second tab nor a link that is cut short loses what a phone has k
   await page.context().close();
 });
 
-knownIssue("a phone is told whom a frozen island waits for, but by key and not by name", async () => {
+knownIssue("a phone is told whom a frozen island waits for by key and not by name", async () => {
   const page = await phone();
   await page.goto(linkTo("Plain"));
   await page.getByLabel("Your name").fill("Ivy");

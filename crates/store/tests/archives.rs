@@ -216,6 +216,35 @@ fn a_restore_is_told_of_a_successors_backup_that_was_put_among_the_old_worlds() 
 }
 
 #[test]
+fn a_pinned_backup_keeps_its_chunks_under_any_name_and_while_it_is_away() {
+    for is_away in [false, true] {
+        let [dir, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (first, _) = Played::new().write(0, 1).back_up(dir.path(), 1, 1);
+        let (pin, moved) =
+            (Archive::pin(&first).unwrap(), if is_away { &elsewhere } else { &dir }.path().join("founding"));
+        let dated = Dated::open(&first, &rules::Driftmoor).unwrap();
+        let has_its_chunk = || dated.chunk(chunk(1).0.hash).is_some();
+        fs::rename(&first, moved).unwrap();
+        let mut without_it = Played::new();
+        without_it.write(0, 2).back_up(dir.path(), 2, 1);
+        assert!(has_its_chunk());
+        fs::remove_file(pin).unwrap();
+        without_it.back_up(dir.path(), 3, 1);
+        assert!(!has_its_chunk());
+    }
+}
+
+#[test]
+fn an_archive_is_known_by_its_backups_once_its_label_is_gone() {
+    let dir = tempfile::tempdir().unwrap();
+    let (backup, _) = Played::new().back_up(dir.path(), 1, 1);
+    fs::remove_file(dir.path().join("driftmoor-backups")).unwrap();
+    assert!(Archive::is_at(dir.path()) && Archive::is_at(&backup));
+    fs::write(&backup, "something else").unwrap();
+    assert!(!Archive::is_at(dir.path()) && !Archive::is_at(&backup));
+}
+
+#[test]
 fn a_pin_holds_a_backup_that_has_been_renamed_and_no_other() {
     let (dir, mut played) = (tempfile::tempdir().unwrap(), Played::new());
     let (first, _) = played.write(0, 1).back_up(dir.path(), 1, 1);

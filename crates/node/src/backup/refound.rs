@@ -253,6 +253,7 @@ impl Refounding {
     /// The first source is the founder's folder, whose old world is now at `path`.
     pub fn succeeds(&mut self, path: &Path) {
         self.sources.all[0].has_moved_to(path);
+        self.sources.all.iter_mut().for_each(|it| it.spares_have_moved_to(path));
         self.shares_chunks = true;
     }
 

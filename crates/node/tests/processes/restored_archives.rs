@@ -122,6 +122,15 @@ async fn a_check_names_a_damaged_label_and_the_next_backup_mends_it() {
 
 #[tokio::test]
 async fn a_dormant_cell_is_born_with_a_chunk_that_only_a_second_backup_had_at_the_founding() {
+    is_born_with_its_spares(false).await;
+}
+
+#[tokio::test]
+async fn so_it_is_in_a_second_successor() {
+    is_born_with_its_spares(true).await;
+}
+
+async fn is_born_with_its_spares(is_refounded: bool) {
     let (mut world, _, pages) = played(1).await;
     let (dir, name) = archive_of(&world);
     back_up(&world, &[]).await;
@@ -137,6 +146,11 @@ async fn a_dormant_cell_is_born_with_a_chunk_that_only_a_second_backup_had_at_th
     move_key(&world, 0, &new, 0).await;
     new.add(&["new", "--backup-only", "--from", &name, "--from", far.to_str().unwrap()]).await;
     fs::remove_dir_all(&far).unwrap();
+    if is_refounded {
+        new.kill(&[0]).await;
+        new.start(0, &["refound"]);
+        new.reconnect_in_successor(0).await;
+    }
     for page in pages {
         eventually("a page", async || new.client(0).read(ABROAD, page.hash).await.ok()).await;
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use peer::backup::Extent;
 use wire::{ChunkRef, Hash, World};
 
-use super::{Archive, Bulk, Dated, Label, PRUNED};
+use super::{Archive, Bulk, Dated, Label, PRUNED, holds, pins_left_behind};
 use crate::Chunks;
 use crate::error::{At, Error};
 
@@ -160,8 +160,11 @@ impl Archive {
         fs::remove_file(&aside).at(backup).map(|()| true)
     }
 
-    /// It deletes none unless it can read all these backups.
+    /// It deletes none unless it can read all these backups, and every pinned one is among them.
     fn keep_only_the_chunks_of(&self, backups: &[PathBuf]) -> Result<(), Error> {
+        if pins_left_behind(&self.dir).any(|pin| !backups.iter().any(|it| holds(&pin, it))) {
+            return Ok(());
+        }
         let mut named = Vec::new();
         for path in backups {
             Dated::read(path)?.for_each_chunk(|_, chunk| named.push(chunk.hash.short()))?;

@@ -81,7 +81,9 @@ impl Archive {
     /// Whether that is an archive, or one of the backups in one.
     pub fn is_at(path: &Path) -> bool {
         let is_dated = path.extension().is_some_and(|it| it == WHOLE || it == PARTIAL);
-        path.join(LABEL_FILE).is_file() || is_dated && path.with_file_name(LABEL_FILE).is_file()
+        let has_backups =
+            |dir: &Path| dir.join(LABEL_FILE).is_file() || Self::list(dir).iter().any(|it| Dated::read(it).is_ok());
+        has_backups(path) || is_dated && (path.with_file_name(LABEL_FILE).is_file() || Dated::read(path).is_ok())
     }
 
     /// The archive in `dir`, and then that of each successor.
@@ -163,12 +165,8 @@ impl Archive {
 
     /// A pin has the backup's hash, so it also holds one that has been renamed in its folder.
     pub fn is_pinned(backup: &Path) -> bool {
-        let paths = backup.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten().flatten();
-        let is_left_behind =
-            |it: &PathBuf| it.extension().is_some_and(|it| it == KEPT) && !it.with_extension("").exists();
-        let mut pins = paths.map(|it| it.path()).filter(is_left_behind).filter_map(|it| fs::read_to_string(it).ok());
         backup.with_added_extension(KEPT).exists()
-            || pins.any(|pin| hash_of(backup).is_some_and(|hash| pin.contains(&hash.to_string())))
+            || backup.parent().into_iter().flat_map(pins_left_behind).any(|pin| holds(&pin, backup))
     }
 
     /// See [`Choice::of`].
@@ -185,6 +183,16 @@ impl Archive {
     pub fn set_aside_as(backup: &Path) -> PathBuf {
         backup.with_added_extension(files::DAMAGED)
     }
+}
+
+/// Those whose backups have been renamed or moved.
+fn pins_left_behind(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    paths.filter(|it| it.extension().is_some_and(|it| it == KEPT) && !it.with_extension("").exists())
+}
+
+fn holds(pin: &Path, backup: &Path) -> bool {
+    hash_of(backup).is_some_and(|hash| fs::read_to_string(pin).is_ok_and(|it| it.contains(&hash.to_string())))
 }
 
 /// The hash of all that a backup holds, which is not checked.

@@ -80,6 +80,11 @@ impl Cradle {
         Ok(Some(Self { backup, restoring, spares }))
     }
 
+    /// Its data folder's files of that world are there now.
+    pub fn has_moved_to(&mut self, folder: &Path) {
+        self.spares.push(Restoring::spares(folder));
+    }
+
     pub fn unborn(&self, game: &'static dyn Game) -> Unborn<'_> {
         let backup = &self.backup;
         let restoration = Restoration::of(game, backup.manifest.world, &backup.manifest.collection, backup);

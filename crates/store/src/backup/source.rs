@@ -176,6 +176,13 @@ impl Source {
         (self.path, self.chunks) = (path.to_owned(), Shelf::of(path));
     }
 
+    /// For dormant cells, whose founder's folder has moved.
+    pub fn spares_have_moved_to(&mut self, path: &Path) {
+        if let Shelf::Cradle(cradle, _) = &mut self.chunks {
+            cradle.has_moved_to(path);
+        }
+    }
+
     pub(super) fn open_file(path: &Path, game: &dyn Game) -> Result<Self, Error> {
         let file = File::open(path).at(path)?;
         let (len, damaged) = (file.metadata().at(path)?.len(), || Error::DamagedSource(path.to_owned()));
