@@ -887,3 +887,4 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 1585, 1588: [`--stolen` was lost while a takeover was pending](bug-1585-1588-stolen-while-pending.md)
 - 1630, 1631: [Two mends of old disks made sound cells wait](bug-1630-1631-waits-that-the-swarm-found.md)
 - 1600 to 1604: [Four gaps in the mends of backups, and slow sails](bug-1600-1604-after-the-mends-of-backups.md)
+- 1640 to 1647: [What a takeover revives, and what it leaves](bug-1640-1647-what-a-takeover-leaves.md)

@@ -123,3 +123,51 @@ fn the_erased_name_of_an_absent_player_leaves_the_lists_of_invites() {
     sim.run_for(secs(60));
     assert!(listed(&mut sim) != Some(name), "known issue 1589: the erased name is still listed");
 }
+
+fn dismiss_and_undo(sim: &mut Sim, moderator: PeerNo) {
+    let player = sim.id(moderator);
+    moderate(sim, FOUNDER, Moderation::Dismiss { player, undo: true }).unwrap();
+    sim.run_for(secs(5));
+}
+
+#[test]
+#[should_panic(expected = "known issue 1646: the ban has ended")]
+fn an_undone_lift_stays_undone_when_its_signer_takes_over() {
+    let mut sim = moderated_world();
+    ban(&mut sim, FOUNDER, CY, None).unwrap();
+    sim.run_for(secs(5));
+    let key = sim.id(CY).to_string();
+    moderate(&mut sim, MO, Moderation::Unban { key }).unwrap();
+    sim.run_for(secs(5));
+    dismiss_and_undo(&mut sim, MO);
+    assert!(is_banned(&sim, CY));
+    take_over(&mut sim, MO, false);
+    sim.run_for(secs(30));
+    assert!(is_banned(&sim, CY), "known issue 1646: the ban has ended");
+}
+
+#[test]
+#[should_panic(expected = "known issue 1642: the ban is back")]
+fn so_does_an_undone_ban() {
+    let mut sim = moderated_world();
+    ban(&mut sim, MO, CY, None).unwrap();
+    dismiss_and_undo(&mut sim, MO);
+    assert!(!is_banned(&sim, CY));
+    take_over(&mut sim, MO, false);
+    sim.run_for(secs(30));
+    assert!(!is_banned(&sim, CY), "known issue 1642: the ban is back");
+}
+
+#[test]
+#[should_panic(expected = "known issue 1641: it is still a moderator")]
+fn a_first_key_that_is_declared_stolen_is_no_moderator() {
+    let mut sim = moderated_world();
+    take_over(&mut sim, BO, false);
+    let player = sim.id(FOUNDER);
+    moderate(&mut sim, BO, Moderation::Appoint { player }).unwrap();
+    sim.run_for(secs(15));
+    moderate(&mut sim, BO, Moderation::DisownFirstKey { key: recovery_key() }).unwrap();
+    sim.run_for(secs(30));
+    let moderators = moderate(&mut sim, BO, None).unwrap().moderators;
+    assert!(!moderators.contains(&player), "known issue 1641: it is still a moderator");
+}
