@@ -19,6 +19,7 @@
 | 1621 | A key's installed peer [answers for a page that the signer has never met](bug-1571-1620-1621-expel-overlooked-pages.md). |
 | 1602, 1603 | [A chunk that is not sought in a second backup, and slow sails](bug-1600-1604-after-the-mends-of-backups.md). No mend has been tried. |
 | 1640 to 1647 | [A takeover revives undone rulings, and leaves offices with the old key](bug-1640-1647-what-a-takeover-leaves.md). No mend has been tried. |
+| 1430 | The peer keeps an action's island only in memory (`player/islands.rs`), and the libraries name no cell in a retry. A tester (a model) showed it by killing the peer while a sail and a paint were open. Naming the cell in the retry would mend it. Not tried. |
 | U10 | `refound --from` marks a healthy world as succeeded while nobody is online in it. |
 | 1326 | The page's button [erases a name only in the avatar's cell](bug-1326-erased-name-stays.md). |
 | 1387 | Read letters [are unread after a key has moved](bug-1384-1385-1386-1387-1391-phones-and-small-untruths.md). |
