@@ -1444,7 +1444,7 @@ Each was read by a model that had not made the change, from the diff. None was r
 | `visit.test.ts`, "a phone types a name and plays…" | It waits for three voters again before it pauses a second door. It failed whenever the page had picked the other door first: that one had lost its votes, so the second pause took one of two. Forced into that order, the old form fails and the new one passes. | The old one was wrong, and the new one is as strict. |
 | `frozen-mailbox.test.ts` | The five who are stopped leave the writer's island running. The old form failed in 3 of 5 runs once 1200 was mended. | As strict for what it tests. **The old one was wrong only because that promise was weakened.** |
 | `inheritance::a_takeover_that_no_cell_has_taken_up_…` | Its scene moved into a helper. | As strict. |
-| `seeds::a_pair_recovers_though_one_vanished_as_the_others_quit` (1073) | Since 1630's mend the cell is still frozen, but the swarm excuses it. The expected failure now demands that nothing is excused either. | No second reader yet. |
+| `seeds::a_pair_recovers_though_one_vanished_as_the_others_quit` (1073) | Since 1630's mend the cell is still frozen, but the swarm excuses it. A first new form demanded that nothing is excused. | **Refused:** the later wipes might earn that excuse anyway. As the reader asked, it now looks for cell 0's coordinator while both voters run with their disks. The seed must also pass the swarm. That form has no second reader, and why the swarm's verdict changed is not traced. |
 | `post::…posts_nothing_until_that_cell_is_back` | It also counts the letters in the friend's mailbox. | Stricter. |
 | The three tests of `door/line.rs`, helpers in `takeovers::`, `dismissals::`, `twins::` and `visitors::`, and `World::add` | Calls and splits. | As strict. |
 | `visitors::a_ban_that_another_has_lifted_…` | It was new, and was changed twice before its commit: the first form passed without the fix, and the second failed with it. | The last form asserts what 1570 claims. Why the second failed is only inferred. |

@@ -63,13 +63,21 @@ fn worlds_that_are_moderated_among_their_faults_keep_their_promises_and_agree_on
     assert!(findings.failures.is_empty(), "{:?}", findings.failures);
 }
 
-/// Known issue 1073. The one who vanished waits for a third who has quit, until the other's disk is wiped.
+/// Known issue 1073. The one who vanished is back after five seconds, and both run with their disks until the twenty-second.
 #[test]
-#[should_panic(expected = "CellId(0): MajorityLost")]
+#[should_panic(expected = "known issue 1073: cell 0 has no coordinator")]
 fn a_pair_recovers_though_one_vanished_as_the_others_quit() {
-    let findings = swarm([11_093_000_004].into_iter(), Planted::default(), |_| ControlFlow::Continue(()));
-    assert!(findings.failures.is_empty(), "{:?}", findings.failures);
-    assert!(findings.waivers.is_empty(), "{:?}", findings.waivers);
+    let scenario = draw(11_093_000_004);
+    recovers(&scenario);
+    let setup = stage::judging::setup(&scenario, "swarm", judge::Mode::Sim, String::new());
+    let mut sim = sim::Sim::new(&scenario, setup, sim::Options::default()).unwrap();
+    sim.run_for(std::time::Duration::from_secs(21));
+    let role_of = |peer| {
+        let hosted = sim.peer(stage::PeerNo(peer)).expect("it runs").status().hosted;
+        hosted.into_iter().find(|it| it.cell == wire::CellId(0)).expect("it hosts cell 0").role
+    };
+    let roles = [0, 3].map(role_of);
+    assert!(roles.contains(&api::Role::Coordinator), "known issue 1073: cell 0 has no coordinator, but {roles:?}");
 }
 
 /// So many large worlds and so many small ones, from the start of the range that begins at `first`.
